@@ -1,9 +1,8 @@
 //! The lab's mount does what the file back end and the tests of its faults rely on. Needs root.
 
-use blockpool_array::{Array, ArrayConfig, RedoLogName, identity_link};
-use blockpool_block::{Volume, VolumeId};
+use blockpool_array::DISKS_FOLDER;
 use blockpool_lab::abilities::Ability;
-use blockpool_lab::array::{Control, Loss, Lost, MountFault, Scope};
+use blockpool_lab::array::{Loss, Lost, MountFault, Scope};
 use blockpool_lab::cluster::{ArraySpec, Backend, Lab, LabSpec, Node};
 use blockpool_lab::content::Image;
 use rustix::fs::{AtFlags, FallocateFlags, SeekFrom, StatxFlags};
@@ -54,21 +53,19 @@ fn eventually(is_so: impl Fn() -> bool) {
 }
 
 #[test]
-fn a_thin_file_keeps_its_content_and_stores_no_generated_block() {
+fn a_disks_file_keeps_its_content_and_stores_no_generated_block() {
     if !Ability::Fuse.is_here_or_skip() {
         return;
     }
     let Mounted { lab, first, second, .. } = &mounted(Duration::from_millis(1));
-    let file = File::create(lab.volumes_dir().join("ring")).unwrap();
-    file.set_len(1 << 20).and_then(|()| file.write_all_at(&[7; 4096], 8192)).unwrap();
-    let make_thin = async { Control::connect(lab.array().unwrap().address).await?.make_thin("ring").await };
-    tokio::runtime::Runtime::new().unwrap().block_on(make_thin).unwrap();
-
-    let mut expected = vec![0; 1 << 20];
+    let (name, mut expected) = (format!("{DISKS_FOLDER}/a/segment"), vec![0; 1 << 20]);
     expected[8192..][..4096].fill(7);
     Image::new(1, 0).fill(0, &mut expected[65536..]);
-    open_direct(&first.join("ring")).write_all_at(&expected[65536..], 65536).unwrap();
-    assert!(fs::read(second.join("ring")).unwrap() == expected);
+    fs::create_dir_all(first.join(&name).parent().unwrap()).unwrap();
+    let file = open_direct(&first.join(&name));
+    expected.chunks(256 << 10).zip((0..).step_by(256 << 10)).for_each(|(part, at)| file.write_all_at(part, at).unwrap());
+    assert!(fs::read(second.join(&name)).unwrap() == expected);
+    let file = File::open(lab.volumes_dir().join(name)).unwrap();
     let stored_bytes = |entry: io::Result<fs::DirEntry>| entry.unwrap().metadata().unwrap().blocks() * 512;
     let in_layers: u64 = fs::read_dir(lab.dir().join("generated")).unwrap().map(stored_bytes).sum();
     assert!(in_layers + file.metadata().unwrap().blocks() * 512 < 128 << 10);
@@ -184,6 +181,21 @@ fn a_fault_strikes_only_its_mount_and_its_volume() {
     lab.heal_mounts(None).unwrap();
     assert_eq!([write(&file, 0), write(&elsewhere, 0)], [Some(libc::ESTALE), None]);
     assert_eq!(write(&open_direct(&first.join("a")), 0), None);
+}
+
+#[test]
+fn a_folders_fault_strikes_its_later_files_and_its_names_unless_only_its_content_is_meant() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let Mounted { lab, first, .. } = &mounted(Duration::from_millis(1));
+    ["a", "ab"].iter().for_each(|folder| fs::create_dir(first.join(folder)).unwrap());
+    lab.break_mount(MountFault::Fail, Scope::volume("a/*")).unwrap();
+    let write = |name| errno(open_direct(&first.join(name)).write_at(&[1; 4096], 0));
+    assert_eq!(["a/new", "ab/new"].map(write), [Some(libc::EREMOTEIO), None]);
+    lab.break_mount(MountFault::Fail, Scope::volume("a")).unwrap();
+    let remove = |name| errno(fs::remove_file(first.join(name)));
+    assert_eq!(["a/new", "ab/new"].map(remove), [Some(libc::EREMOTEIO), None]);
 }
 
 #[test]
@@ -316,26 +328,6 @@ fn no_flush_through_a_detached_mount_vouches_for_what_a_power_cut_has_undone() {
     [&bare, &mounted_again].iter().for_each(|file| file.write_all_at(&[2; 4096], 0).unwrap());
     lab.cut_mounts_power(Loss::default()).unwrap();
     assert_eq!([bare, mounted_again].map(|file| errno(file.sync_all())), [Some(libc::ESTALE); 2]);
-}
-
-#[test]
-fn flushing_a_redo_log_flushes_the_name_that_its_maker_left_unflushed() {
-    if !Ability::Fuse.is_here_or_skip() {
-        return;
-    }
-    let Mounted { lab, first, second, .. } = &volatile_with(&[]);
-    let name = RedoLogName { disk: "vm".into(), volume: VolumeId(7), id: VolumeId(8) }.to_string();
-    let redo_log = Volume::new(name.clone(), VolumeId(8), 8192);
-    let array_at =
-        |mount: &Path, cluster| Array::new(&ArrayConfig::Files { directory: mount.into(), fence: None }, cluster);
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let cluster = array_at(first, None).read_marker().await.unwrap();
-        array_at(first, cluster).create_unnamed(&redo_log, None).await.unwrap();
-        fs::hard_link(identity_link(first, redo_log.id), first.join(&name)).unwrap();
-        array_at(second, cluster).sync(&redo_log).await.unwrap();
-    });
-    lab.cut_mounts_power(Loss::default()).unwrap();
-    assert!(lab.volumes_dir().join(name).exists());
 }
 
 #[test]

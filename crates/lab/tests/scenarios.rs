@@ -161,6 +161,28 @@ fn a_storm_runs_on_the_mount_and_is_counted_by_the_array() {
     assert!(report.figure("array/read_ops") > Some(0.0) && report.figure("array/write_ops") > Some(0.0));
 }
 
+#[test]
+fn disks_move_while_they_are_overwritten_and_read() {
+    let report = run_as_given("move --seed 3 --hosts 4 --memory 32MiB --desktops 24 --spread 15s");
+    assert!(report.figure("migrations") > Some(0.0) && report.figure("handover_ms/worst") > Some(0.0));
+}
+
+#[test]
+fn an_owner_and_its_successor_die_with_full_buffers() {
+    let report = run_as_given("backlog-crash --seed 4 --hosts 5 --memory 32MiB --desktops 20 --array-iops 400 --spread 20s");
+    for crash in ["one_peer_first", "one_peer_second", "two_peers"] {
+        assert!(report.figure(&format!("{crash}/unlogged_mib")) > Some(1.0), "{crash}");
+        assert!(report.figure(&format!("{crash}/serving_again_s")) > Some(0.0), "{crash}");
+    }
+}
+
+#[test]
+fn one_disk_is_written_at_random_and_its_cost_is_counted() {
+    for scenario in ["scatter", "database"] {
+        assert!(run(scenario).figure("with_the_drain/array_ops_per_write") > Some(0.0), "{scenario}");
+    }
+}
+
 /// Only that the instrument works, and that every answer is right: the figures are a benchmark's.
 #[test]
 fn isolation_is_measured_beside_a_hung_volume_and_a_lossy_peer() {

@@ -3,19 +3,15 @@
 use super::faults::Target;
 use super::layer::Base;
 use super::mount::Mounts;
-use super::volume::Volume;
 use super::volumes::failed;
 use super::{Array, Counters, Loss, Lost, MountFault, Scope};
 use crate::content::{BLOCK_BYTES, IMAGE_BYTES, Image, Pattern};
 use anyhow::Context;
 use blockpool_array::{Error, command};
 use blockpool_nbd::{Address, Client, ExportInfo, Negotiation, Stream};
-use rustix::fs::{SeekFrom, seek};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::fs::File;
 use std::net::SocketAddr;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tokio::sync::Mutex;
@@ -50,9 +46,8 @@ pub(super) enum Instruction {
     Unmetered,
     BreakMount(MountFault, Scope),
     HealMounts(Option<String>),
-    MakeThin(String),
-    CutMountsPower(Loss),
     SuperviseMount(String, PathBuf),
+    CutMountsPower(Loss),
 }
 
 /// A block's content.
@@ -96,11 +91,6 @@ impl Control {
     /// On the mounts, a file that already has this name gets the clone's content.
     pub async fn clone_volume(&self, volume: &str, from: &str) -> anyhow::Result<()> {
         self.instruct(Instruction::Clone { volume: volume.into(), from: from.into() }).await
-    }
-
-    /// Moves the content of a file on the mounts into a volume, where generated blocks take next to no space.
-    pub async fn make_thin(&self, file: &str) -> anyhow::Result<()> {
-        self.instruct(Instruction::MakeThin(file.into())).await
     }
 
     pub async fn break_mount(&self, fault: MountFault, scope: Scope) -> anyhow::Result<()> {
@@ -207,7 +197,6 @@ impl Array {
                 mounts.supervise(mount, socket);
                 Ok(())
             })),
-            Instruction::MakeThin(file) => encode(&self.make_thin(&file)),
             Instruction::Counters => encode(&Ok::<_, Error>(self.counters())),
             Instruction::Written { volume, from_block } => encode(&self.written(&volume, from_block)),
             Instruction::Unmetered => encode(&Ok::<_, Error>(())),
@@ -232,14 +221,6 @@ impl Array {
         mounts.show(name, self.volumes.get(name)?).map_err(failed)
     }
 
-    fn make_thin(&self, name: &str) -> Result<(), Error> {
-        let mounts = self.mounts.as_ref().ok_or(Error::Failed("this array has no mounts".into()))?;
-        let file = mounts.open(name).map_err(failed)?;
-        self.volumes.create(name, None, file.metadata().map_err(failed)?.len(), Base::Zeros)?;
-        self.volumes.get(name)?.change(|volume| copy_data(&file, volume)).map_err(failed)?;
-        self.export(name)
-    }
-
     fn with_mounts<T>(&self, action: impl FnOnce(&Mounts) -> std::io::Result<T>) -> Result<T, Error> {
         let mounts = self.mounts.as_ref().ok_or(Error::Failed("this array has no mounts".into()))?;
         action(mounts).map_err(|error| Error::Failed(error.to_string()))
@@ -256,20 +237,5 @@ impl Array {
             blocks.iter().take(PAGE_BLOCKS).map(recognise).collect()
         });
         page.map_err(failed)
-    }
-}
-
-/// Skips the file's holes.
-fn copy_data(file: &File, volume: &mut Volume) -> std::io::Result<()> {
-    let mut end = 0;
-    loop {
-        let start = match seek(file, SeekFrom::Data(end)) {
-            Err(rustix::io::Errno::NXIO) => return volume.flush(),
-            start => start?,
-        };
-        end = seek(file, SeekFrom::Hole(start))?;
-        let mut bytes = vec![0; (end - start) as usize];
-        file.read_exact_at(&mut bytes, start)?;
-        volume.write(start, &bytes)?;
     }
 }

@@ -20,9 +20,6 @@ pub struct DiskStatus {
     pub dirty_bytes: u64,
     pub clients: usize,
     pub short_of_copies: bool,
-    /// Only the programs of 0.2.0 have one.
-    #[serde(default)]
-    pub redo_log: Option<String>,
     /// Relative to the array. The programs of 0.2.0 or earlier have none.
     #[serde(default)]
     pub folder: Option<String>,

@@ -89,7 +89,7 @@ pub const STARTS: &[Target] = &[
 #[rustfmt::skip]
 pub const PEAKS: &[Target] = &[
     Target("`login`: until all is logged, s", "login dirty/logged_s", Reported),
-    Target("`login`: until all is applied, s", "login dirty/drain_s", Reported),
+    Target("`login`: until all is drained, s", "login dirty/drain_s", Reported),
     Target("`burst`: share of the offered writes taken, in the last quarter", "burst writes_taken/share_at_the_end", AtLeast(0.8)),
     Target("`burst`: writers' p99, µs", "burst writer_write_us/p99", AtMost(50_000.0)),
     Target("`burst-wide`: share of the offered writes taken, in the last quarter", "burst-wide writes_taken/share_at_the_end", AtLeast(0.8)),
@@ -98,8 +98,8 @@ pub const PEAKS: &[Target] = &[
     Target("On the harsher array: p99 wait, times the earlier build's", "harsh-array wait_s/p99 / harsh-array-before wait_s/p99", Reported),
     Target("`workday`: p99 wait, times the earlier build's", "workday wait_s/p99 / workday-before wait_s/p99", Reported),
     Target("`workday`: array ops, times the earlier build's", "workday array/ops / workday-before array/ops", Reported),
-    Target("`workday`: until all is applied, s", "workday dirty/drain_s", Reported),
-    Target("`stream`: until all is applied, s", "stream dirty/drain_s", Reported),
+    Target("`workday`: until all is drained, s", "workday dirty/drain_s", Reported),
+    Target("`stream`: until all is drained, s", "stream dirty/drain_s", Reported),
 ];
 
 #[rustfmt::skip]

@@ -1,6 +1,10 @@
 //! `blockpool-lab run`.
 
-use std::path::PathBuf;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Context;
 
 use super::isolation::{self, Trouble};
 use super::rig::Then;
@@ -58,6 +62,9 @@ impl Run {
         );
         let takes_troubles = self.scenario == Scenario::Isolation;
         anyhow::ensure!(takes_troubles || self.troubles.is_empty(), "--trouble is only for `run isolation`");
+        if let Some(programs) = self.programs.as_ref().filter(|_| self.backend == Backend::Mount || takes_troubles) {
+            pass_to_lab_in(programs)?;
+        }
         let usual = Setup::new(self.scenario, self.against, self.overrides.scale(self.scenario)?);
         let setup = Setup {
             seed: self.seed.unwrap_or(usual.seed),
@@ -77,4 +84,14 @@ impl Run {
             _ => super::run(&setup)?.publish(self.out.as_deref()),
         }
     }
+}
+
+/// Hosts serve no file without an index, and only a build's own lab can index generated images. Returns if that is this one.
+fn pass_to_lab_in(programs: &Path) -> anyhow::Result<()> {
+    let cannot_run = || format!("can't run the blockpool-lab in {}", programs.display());
+    let lab = programs.join("blockpool-lab").canonicalize().with_context(cannot_run)?;
+    if lab == std::env::current_exe()? {
+        return Ok(());
+    }
+    Err(Command::new(lab).args(std::env::args_os().skip(1)).exec()).with_context(cannot_run)
 }

@@ -47,7 +47,7 @@ impl Volumes {
         if !has_hosts {
             return Ok(volumes);
         }
-        volumes.admin = if lab.spec().programs.is_some() {
+        volumes.admin = if lab.spec().programs.is_some() && lab.spec().backend != Backend::Mount {
             Admin::Commands(Box::new(Lab::open(lab.dir())?))
         } else {
             Admin::Library(Box::new(volumes.runtime.block_on(Operator::connect(&operators_config(lab)?))?))
@@ -125,34 +125,9 @@ impl Volumes {
                 .iter()
                 .try_for_each(|(disk, image)| self.runtime.block_on(self.array.clone_volume(disk, image)))?,
             Admin::Library(operator) => self.runtime.block_on(operator.clone_disks(&clones, CloneSource::Trusted))?,
-            Admin::Commands(lab) => {
-                clone_by_command(lab, &clones)?;
-                self.make_old_disks_thin(lab, &clones)?;
-            }
+            Admin::Commands(lab) => clone_by_command(lab, &clones)?,
         }
         Ok(())
-    }
-
-    /// A disk of 0.2.0 is two files, which behind a mount would take as much space as its desktop writes.
-    fn make_old_disks_thin(&self, lab: &Lab, clones: &[(String, String)]) -> Result<()> {
-        if lab.spec().backend != Backend::Mount {
-            return Ok(());
-        }
-        let redo_logs: BTreeMap<String, String> =
-            lab.disks()?.into_iter().filter_map(|disk| Some((disk.name, disk.redo_log?))).collect();
-        self.runtime.block_on(async {
-            for (disk, image) in clones {
-                let Some(redo_log) = redo_logs.get(disk) else { continue };
-                let has_label = lab.volumes_dir().join(disk).metadata()?.len() > IMAGE_BYTES;
-                if has_label {
-                    self.array.make_thin(disk).await?;
-                } else {
-                    self.array.clone_volume(disk, image).await?;
-                }
-                self.array.make_thin(redo_log).await?;
-            }
-            Ok(())
-        })
     }
 
     /// Says whether there was a cache to drain.
@@ -215,10 +190,10 @@ impl Volumes {
         self.runtime.block_on(futures::stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect())
     }
 
-    /// What a drained disk has written, if it has a folder.
-    pub fn written_to_folder(&self, disk: &str) -> Result<Option<Vec<(BlockRange, Written)>>> {
-        let read = |id: &DiskId| self.runtime.block_on(stored::written(&self.array, *id));
-        self.folders()?.get(disk).map(read).transpose()
+    /// What a drained disk has written.
+    pub fn written_to_folder(&self, disk: &str) -> Result<Vec<(BlockRange, Written)>> {
+        let id = self.folders()?.remove(disk).with_context(|| format!("{disk} has no folder"))?;
+        self.runtime.block_on(stored::written(&self.array, id))
     }
 
     fn folders(&self) -> Result<BTreeMap<String, DiskId>> {

@@ -30,7 +30,7 @@ fn dirty_disk(cluster: &Cluster) -> Vec<u8> {
 
 /// Checks that host 1 serves the disk and logs a write, while the volume waits. Gives what the disk then holds.
 #[track_caller]
-fn assert_served_but_not_applied(cluster: &Cluster, mut content: Vec<u8>) -> Vec<u8> {
+fn assert_served_but_not_written_back(cluster: &Cluster, mut content: Vec<u8>) -> Vec<u8> {
     assert_same("the disk", &cluster.content(&cluster.uri(1, "vm")), &content);
     content[..MIB].copy_from_slice(&random_bytes(3, MIB));
     cluster.write(1, "vm", 0, &content[..MIB]);
@@ -60,7 +60,7 @@ fn a_clone_moves_between_live_hosts_with_no_fence() {
 }
 
 #[test]
-fn a_hung_owners_disk_is_applied_only_once_the_fence_agent_reports_it_off() {
+fn a_hung_owners_disk_is_written_back_only_once_the_fence_agent_reports_it_off() {
     let agent = tempfile::tempdir().unwrap();
     let script = agent.path().join("agent");
     fs::write(&script, AGENT).unwrap();
@@ -79,7 +79,7 @@ fn a_hung_owners_disk_is_applied_only_once_the_fence_agent_reports_it_off() {
         answer(code);
         let earlier_runs = asked().matches("action=").count();
         wait_until("the agent has been run again", || asked().matches("action=").count() >= earlier_runs + 2);
-        content = assert_served_but_not_applied(&cluster, content);
+        content = assert_served_but_not_written_back(&cluster, content);
     }
 
     cluster.kill(Node::Host(0)).unwrap();
@@ -92,13 +92,13 @@ fn a_hung_owners_disk_is_applied_only_once_the_fence_agent_reports_it_off() {
 }
 
 #[test]
-fn with_no_fence_agent_a_dead_owners_disk_is_applied_only_after_the_operators_word() {
+fn with_no_fence_agent_a_dead_owners_disk_is_written_back_only_after_the_operators_word() {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
     let content = dirty_disk(&cluster);
     assert!(cluster.fails("fence host-0 --powered-off").contains("host-0"), "it is running");
     cluster.kill(Node::Host(0)).unwrap();
 
-    let content = assert_served_but_not_applied(&cluster, content);
+    let content = assert_served_but_not_written_back(&cluster, content);
     let status = cluster.command(&["status"]).start().finish();
     assert!(!status.status.success() && status.stdout.contains("blockpool fence host-0 --powered-off"), "{status:?}");
     cluster.fails("fence host-0");

@@ -71,7 +71,7 @@ fn no_package_is_made_of_a_program_with_a_hook_for_tests_or_with_planted_bugs() 
 /// The package's own check sees only variables that begin with `BLOCKPOOL_`.
 #[test]
 fn the_program_reads_no_variable_of_the_environment_but_those_that_an_operator_sets() {
-    let crates = ["array", "block", "blockpool", "cluster", "host", "log", "nbd", "pool"];
+    let crates = ["array", "block", "blockpool", "cluster", "config", "daemon", "disk", "host", "nbd", "pool", "store"];
     let sources = crates.map(|name| repository().join("crates").join(name).join("src"));
     let reads = tool("grep").args(["-rhoP", r#"(\benv::(var|\{)\w*|\benv = ).*"#]).args(sources).succeeds();
     let is_known = |read: &&str| {

@@ -10,7 +10,6 @@ use blockpool_config::Config;
 use blockpool_array::ArrayConfig;
 use blockpool_lab::array::{Loss, Lost};
 use blockpool_lab::cluster::{ArraySpec, Backend, Lab, LabSpec, Node, OPERATORS_MOUNT};
-use blockpool_lab::stored::{Storage, read_drained};
 use blockpool_nbd::Client;
 use etcd_client::{Certificate, ConnectOptions, GetOptions, Identity, TlsOptions};
 use rustix::process::{Pid, Signal};
@@ -104,11 +103,15 @@ impl Site {
         self.lab.volumes_dir().join(name)
     }
 
-    /// What the array holds under a name, past the mounts. Only a linked clone's file is longer than its disk, and that
-    /// is read through its image and its block map.
-    pub fn stored(&self, name: &str) -> Result<Vec<u8>> {
-        let file = fs::read(self.volume(name))?;
-        if file.len() <= SIZE_BYTES { Ok(file) } else { read_drained(&Storage::of_lab(&self.lab), name) }
+    /// What the array holds of a drained disk, past the mounts. A plain disk's home volume alone must be the same.
+    pub fn stored(&self, disk: &str) -> Result<Vec<u8>> {
+        _ = fs::remove_file(self.path("exported.raw"));
+        let export = self.output(&format!("disk export {disk} exported.raw --from {}", self.volume(".").display()))?;
+        ensure!(export.status.success(), "can't export {disk}: {}", String::from_utf8_lossy(&export.stderr));
+        let content = fs::read(self.path("exported.raw"))?;
+        let is_plain = self.lab.disk_record(disk)?.home.is_some();
+        ensure!(!is_plain || fs::read(self.volume(disk))? == content, "the home volume of {disk} is not the whole disk");
+        Ok(content)
     }
 
     pub fn note(&self, line: impl Into<String>) {

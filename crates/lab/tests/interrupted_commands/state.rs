@@ -108,7 +108,10 @@ impl Listing {
         let began = Instant::now();
         loop {
             let kind = self.kind(site, name);
-            let on_array = || site.stored(name).with_context(|| format!("{name} has no volume"));
+            let on_array = || match kind {
+                Kind::Disk { .. } => site.stored(name),
+                _ => std::fs::read(site.volume(name)).with_context(|| format!("{name} has no volume")),
+            };
             match kind {
                 Kind::Nothing | Kind::Waiting => return Ok(kind.holding(Vec::new())),
                 Kind::Volume => return Ok(kind.holding(on_array()?)),

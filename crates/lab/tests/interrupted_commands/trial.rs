@@ -73,9 +73,7 @@ impl Series {
             None => (0..case.labs).map(|first| (first..MOST_STEPS).step_by(case.labs)).collect(),
         };
         // A command about a host, or one that makes the cluster, has no second run once etcd is lost.
-        // Nor has a handover, since its migration's tokens are lost too.
-        let outlives_etcd =
-            matches!(case.reach, Reach::Subject | Reach::Recovery) && !case.command.starts_with("disk handover");
+        let outlives_etcd = matches!(case.reach, Reach::Subject | Reach::Recovery);
         let applies = |way: &Way| *way != Way::KilledWithEtcd || outlives_etcd;
         let ways = Way::ALL.into_iter().filter(applies);
         ways.flat_map(|way| shares.iter().map(move |steps| Series { case, way, steps: steps.clone() })).collect()
@@ -182,7 +180,7 @@ impl<'a> Bench<'a> {
         self.finished.insert(subject.name.clone(), end);
         self.check(&[&subject.name])?;
         if self.case.reach == Reach::Recovery {
-            // As `recover` says. Until then a disk may need its saved log.
+            // As `recover` says. Until then a disk may need its rescue file.
             site.run("drain")?;
         }
         let growth = site.inventory()?.since(&at_first);
@@ -415,7 +413,7 @@ impl<'a> Bench<'a> {
         Ok(())
     }
 
-    /// Reading a disk doesn't show that its redo log is sound.
+    /// Reading a disk doesn't show that it can be logged.
     fn write_every_disk(&mut self) -> Result<()> {
         for (name, state) in self.finished.iter_mut().chain(&mut self.bystanders) {
             if matches!(state.kind, Kind::Disk { .. }) {

@@ -3,7 +3,7 @@
 //!
 //! Each mount (`client`) costs and caches what a client of NFS would, and can be made to misbehave (`faults`), to
 //! lose what wasn't flushed (`unflushed`), or to ask a test about each change (`supervisor`). The files are ordinary
-//! ones in the exported folder, except for the lab's generated images and their clones: there the file only holds the
+//! ones in the exported folder, except for the lab's generated images: there the file only holds the
 //! name and the size, and the content is in a volume of the stand-in array (`file`).
 
 mod client;
@@ -90,11 +90,6 @@ impl Mounts {
         file.set_len(volume.size_bytes)?;
         self.server.generated.write().expect("not poisoned").insert(file.metadata()?.ino(), (file, volume));
         Ok(())
-    }
-
-    /// The exported file itself.
-    pub fn open(&self, name: &str) -> io::Result<File> {
-        File::open(self.server.folder.join(name))
     }
 
     pub fn inject(&self, fault: MountFault, scope: &Scope) -> io::Result<()> {

@@ -7,7 +7,6 @@ use anyhow::{Context, Result, ensure};
 use blockpool_block::Random;
 use blockpool_nbd::{Client, ClientError};
 use futures::future::{try_join, try_join_all};
-use futures::{StreamExt, TryStreamExt};
 use tokio::time::sleep_until;
 
 use super::Schedule;
@@ -26,7 +25,6 @@ const WRITTEN_BLOCKS: u64 = 4096;
 const WRITE_SPACING: u64 = 32;
 /// More than a host has threads for the array.
 const HAMMERING_READS: u64 = 256;
-const CHECKS_AT_ONCE: usize = 256;
 /// After the trouble has ended, a guest that is still waiting for this long fails the run.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(120);
 
@@ -130,20 +128,10 @@ impl Guest {
     /// After a drain, and past the cache.
     pub fn check_array(&self, rig: &Rig, log: &Log) -> Result<()> {
         let disk = disk_name(self.desktop);
-        let Some(written) = rig.volumes.written_to_folder(&disk)? else { return self.check_volume(rig.lab, log) };
+        let written = rig.volumes.written_to_folder(&disk)?;
         log.written.iter().try_for_each(|(block, content)| {
             let stored = content_of(&written, *block).map(Written::bytes).unwrap_or_default();
             check(*block, *content, &stored).with_context(|| format!("{disk} on the array"))
-        })
-    }
-
-    /// With the programs of 0.2.0 or earlier, a disk is a volume.
-    fn check_volume(&self, lab: &Lab, log: &Log) -> Result<()> {
-        self.with_client(&lab.array().context("the lab has no array")?.nbd, &Manager::Needless, async |client| {
-            let reads = log.written.iter().map(async |(block, content)| {
-                check(*block, *content, &client.read(block * BLOCK, BLOCK as u32).await?).context("on the array")
-            });
-            futures::stream::iter(reads).buffer_unordered(CHECKS_AT_ONCE).try_collect().await
         })
     }
 

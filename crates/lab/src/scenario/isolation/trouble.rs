@@ -54,15 +54,10 @@ impl Trouble {
     /// From now until `end`. `culprit` is the first culprit's desktop.
     pub(super) fn inflict(self, lab: &Lab, culprit: u32, end: Instant) -> Result<()> {
         let (host, disk) = (Node::Host(TROUBLED_HOST), disk_name(culprit));
-        let break_disk = |fault| match lab.disk_records()?.contains_key(&disk) {
-            true => lab.break_disk(fault, &disk, None),
-            // With the programs of 0.2.0 or earlier, a disk is a volume.
-            false => lab.break_mount(fault, Scope::volume(&disk)),
-        };
         match self {
             Trouble::None | Trouble::Trims | Trouble::Flood => {}
-            Trouble::HungVolume => break_disk(MountFault::Hang)?,
-            Trouble::FailingVolume => break_disk(MountFault::Fail)?,
+            Trouble::HungVolume => lab.break_disk(MountFault::Hang, &disk, None)?,
+            Trouble::FailingVolume => lab.break_disk(MountFault::Fail, &disk, None)?,
             Trouble::NoArrayPath => lab.break_mount(MountFault::Hang, Scope::mount(host))?,
             Trouble::LossyPeer => {
                 let others: Vec<Node> = (0..lab.spec().hosts).map(Node::Host).filter(|other| *other != host).collect();

@@ -4,23 +4,29 @@ pub mod contract;
 pub mod store;
 
 use crate::harness::Cluster;
-use blockpool_array::{ArrayConfig, DISKS_FOLDER};
+use blockpool_array::{ArrayConfig, DISKS_FOLDER, path_of_folder};
 use blockpool_block::{Folder, FolderError, FolderOp, FolderReply, Payload};
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::array::{Loss, MountFault, Scope};
 use blockpool_lab::cluster::{Backend, Node};
+use blockpool_lab::content::Image;
 use contract::{Machines, bytes, create, flush, head, read, read_back, swap, write};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 const HOSTS: usize = 3;
 
 /// No daemon runs, so only the test uses the array.
 fn start(backend: Backend) -> (Cluster, Machines) {
+    start_with(backend, &["--volatile-cache"])
+}
+
+fn start_with(backend: Backend, array_options: &[&str]) -> (Cluster, Machines) {
     let cluster = Cluster::with(|spec| {
         (spec.hosts, spec.backend) = (HOSTS, backend);
         spec.array.latency = Duration::ZERO;
-        spec.array.extra_args.push("--volatile-cache".into());
+        spec.array.extra_args.extend(array_options.iter().map(|option| (*option).to_owned()));
     });
     (0..HOSTS).for_each(|host| cluster.kill(Node::Host(host)).unwrap());
     let config = |host| match backend {
@@ -42,6 +48,48 @@ fn the_stand_in_keeps_the_contract_and_what_it_has_answered() {
     let (cluster, machines) = start(Backend::StandIn);
     machines.keep_the_contract(50);
     machines.keep_what_was_answered(|| cluster.restart(Node::Array).unwrap());
+    machines.move_disks_and_free_space_on_a_full_array(|| {
+        cluster.break_mount(MountFault::Full, Scope::default()).unwrap();
+    });
+}
+
+#[test]
+fn a_crash_of_the_stand_in_tears_what_was_not_flushed_and_generated_blocks_take_no_space() {
+    const BYTES: u64 = 1 << 20;
+    let (cluster, machines) = start_with(Backend::StandIn, &["--volatile-cache", "--store-patterns"]);
+    let (disk, mut content) = (machines.new_disk(), vec![0; BYTES as usize]);
+    Image::new(1, 0).fill(0, &mut content);
+    let write_at = |offset| {
+        let payload = vec![Payload::Bytes(content.clone().into())];
+        FolderOp::Write { folder: Folder::Disk(disk), file: "a".into(), offset, payload }
+    };
+    machines.run(0, [create(disk, "a"), write_at(0), flush(disk, "a"), write_at(BYTES)]);
+    assert!(machines.ask(1, read(disk, "a", 1..3 * BYTES)) == bytes(&content.repeat(2)[1..]));
+
+    cluster.restart(Node::Array).unwrap();
+    let Ok(FolderReply::Bytes(found)) = machines.ask(2, read(disk, "a", 0..2 * BYTES)) else { panic!("it is unreadable") };
+    let (flushed, torn) = found.split_at(BYTES as usize);
+    let kept = torn.chunks(4096).zip(content.chunks(4096)).filter(|(found, written)| found == written).count();
+    assert!(flushed == content && (1..200).contains(&kept), "{kept} of 256 unflushed blocks are left");
+    let file = cluster.volumes_dir().join(path_of_folder(Folder::Disk(disk))).join("a");
+    assert!(file.metadata().unwrap().blocks() * 512 < BYTES);
+}
+
+#[test]
+fn the_stand_in_fails_or_holds_up_one_folder_and_no_other() {
+    let (cluster, machines) = start(Backend::StandIn);
+    let (disk, other) = (machines.new_disk(), machines.new_disk());
+    let folder = path_of_folder(Folder::Disk(disk));
+    cluster.break_mount(MountFault::Fail, Scope::volume(&format!("{folder}/*"))).unwrap();
+    machines.run(0, [create(disk, "a"), swap(disk, 0, 1), create(other, "a"), write(other, "a", 0, 1)]);
+    assert!(matches!(machines.ask(0, write(disk, "a", 0, 1)), Err(FolderError::Failed(_))));
+
+    cluster.break_mount(MountFault::Hang, Scope::volume(&folder)).unwrap();
+    let held = machines.start(0, swap(disk, 1, 2));
+    (0..20).for_each(|number| machines.run(0, [swap(other, number, number + 1)]));
+    assert!(cluster.volumes_dir().join(folder).join("head").join(&*head(1)).exists());
+    cluster.heal_mounts(None).unwrap();
+    assert_eq!(held(), Ok(FolderReply::Done));
 }
 
 #[test]

@@ -5,8 +5,12 @@
 use super::site::nfsctl;
 use crate::harness::wait_until;
 use std::collections::HashSet;
+use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread;
 
@@ -25,6 +29,8 @@ pub struct Relay(Arc<(Mutex<State>, Condvar)>);
 #[derive(Default)]
 struct State {
     is_holding: bool,
+    /// If only one file's writes are held: a part of its handle.
+    only_file: Option<Vec<u8>>,
     /// The calls that were held, until the server has answered them.
     late: HashSet<Xid>,
 }
@@ -41,6 +47,16 @@ impl Relay {
 
     pub fn hold_writes(&self) {
         self.state().is_holding = true;
+    }
+
+    /// `file` is as the server sees it. Linux's handle of a file on ext4 ends with its inode's number and generation.
+    pub fn hold_writes_to(&self, file: &Path) {
+        let (file, mut generation) = (File::open(file).unwrap(), 0u64);
+        // SAFETY: this request takes a pointer to a long, which outlives the call.
+        assert_eq!(unsafe { libc::ioctl(file.as_raw_fd(), libc::FS_IOC_GETVERSION, &mut generation) }, 0);
+        let words = [file.metadata().unwrap().ino(), generation].map(|word| (word as u32).to_le_bytes());
+        self.state().only_file = Some(words.concat());
+        self.hold_writes();
     }
 
     pub fn held_writes(&self) -> usize {
@@ -71,7 +87,8 @@ impl Relay {
         let server = Arc::new(Mutex::new(server));
         while let Ok((xid, call)) = read_record(client) {
             let mut state = self.state();
-            if state.is_holding && call.len() >= LEAST_HELD_BYTES {
+            let names = |handle: &Vec<u8>| call[..LEAST_HELD_BYTES].windows(handle.len()).any(|bytes| bytes == handle);
+            if state.is_holding && call.len() >= LEAST_HELD_BYTES && state.only_file.as_ref().is_none_or(names) {
                 state.late.insert(xid);
                 let (relay, server) = (self.clone(), server.clone());
                 thread::spawn(move || {

@@ -54,7 +54,7 @@ impl Site {
         fs::write(self.config_path(), config.to_string()).unwrap();
     }
 
-    pub fn exported(&self, volume: &str) -> PathBuf {
+    pub fn on_server(&self, volume: &str) -> PathBuf {
         Path::new(EXPORT).join(volume)
     }
 
@@ -67,7 +67,7 @@ impl Site {
     /// Checks the size and every byte of a volume, on the server.
     #[track_caller]
     pub fn assert_exports(&self, volume: &str, expected: &[u8]) {
-        assert_same(&format!("the exported file {volume}"), &fs::read(self.exported(volume)).unwrap(), expected);
+        assert_same(&format!("the exported file {volume}"), &fs::read(self.on_server(volume)).unwrap(), expected);
     }
 
     /// By the server's count, which includes files that have been removed but that a client still holds open.

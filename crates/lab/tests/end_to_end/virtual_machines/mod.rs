@@ -61,7 +61,7 @@ fn create_disk(cluster: &Cluster, layout: Layout) {
 /// Checks the array's own bytes, with no host involved.
 fn assert_clean_on_the_array(cluster: &Cluster, layout: Layout) {
     cluster.ok("drain");
-    let (volume, copy) = (cluster.array_uri("vm"), cluster.path("copy.raw"));
+    let (volume, copy) = (cluster.file("stored.raw", &cluster.stored("vm")), cluster.path("copy.raw"));
     let format = if layout == Layout::Raw { "raw" } else { "qcow2" };
     if layout == Layout::Overlay {
         tool("qemu-img").args(["rebase", "-u", "-F", "raw", "-b", &cluster.array_uri("golden"), &volume]).succeeds();
@@ -124,9 +124,9 @@ fn a_vm_on_a_qcow2_overlay_migrates_and_outlives_its_host() {
 const CHURN: &str = "mkdir /churn; (n=0; while :; do n=$((n+1)); mkdir -p /churn/$((n % 9))/$n; \
     head -c $((n % 11 * 30000)) /dev/urandom >/churn/$((n % 9))/$n/file; rm -rf /churn/$((n % 4))/*$((n % 10)); done &)";
 
-/// Replays the journal in a copy of the drained volume. A full check must then find nothing to repair.
+/// Replays the journal in a copy of what the array holds. A full check must then find nothing to repair.
 fn assert_needs_only_its_journal(cluster: &Cluster) {
-    let copy = cluster.file("cut.raw", &cluster.content(&cluster.array_uri("vm")));
+    let copy = cluster.file("cut.raw", &cluster.stored("vm"));
     let header = tool("dumpe2fs").args(["-h", &copy]).succeeds();
     assert!(header.contains("needs_recovery"), "the cut didn't catch the file system mounted");
     tool("e2fsck").args(["-p", "-E", "journal_only", &copy]).succeeds();
@@ -139,7 +139,7 @@ fn after_a_power_cut_a_guest_needs_only_its_journal_and_with_durable_flush_has_a
         return;
     }
     let cluster = Cluster::with(|spec| {
-        // Slow enough that the volume lags far behind the redo log.
+        // Slow enough that a batch is under way at the cut.
         (spec.array.iops, spec.array.latency) = (400, Duration::from_millis(2));
         spec.array.extra_args = vec!["--volatile-cache".into()];
         spec.settings = vec!["redo.interval='500ms'".into()];
@@ -160,7 +160,7 @@ fn after_a_power_cut_a_guest_needs_only_its_journal_and_with_durable_flush_has_a
         drop(vm);
         cluster.cut_power();
         cluster.wait_for_state("vm", "waiting");
-        assert_eq!(cluster.ok("disk reopen vm --accept-data-loss"), "");
+        cluster.ok("disk reopen vm --accept-data-loss");
         assert_needs_only_its_journal(&cluster);
     }
     assert_has(&mut Vm::boot(&cluster, 1, Layout::Raw), &durable_sums);

@@ -19,7 +19,7 @@ fn overwrite(site: &Site, host: usize, content: &mut [u8]) {
     }
 }
 
-/// `fence` comes once the writes have landed, and must end the drain's wait.
+/// The writes are to a plain disk's home volume. `fence` comes once they have landed, and must end the drain's wait.
 fn fail_with_writes_in_flight(fail: impl FnOnce(&Site), fence: impl FnOnce(&Site)) {
     let relay = Relay::default();
     let site = Site::after(|| relay.put_in_front_of("host-0"));
@@ -28,7 +28,7 @@ fn fail_with_writes_in_flight(fail: impl FnOnce(&Site), fence: impl FnOnce(&Site
     guest.write(0, &[1; MIB]);
     site.ok("drain vm");
 
-    relay.hold_writes();
+    relay.hold_writes_to(&site.on_server("vm"));
     let mut content = random_bytes(1, MIB);
     guest.write(0, &content);
     let drain = site.command(&["drain", "vm"]).start();
@@ -95,4 +95,33 @@ fn a_mount_is_unmounted_by_force_with_writes_in_flight() {
         site.kill_daemon(OWNER).unwrap();
     };
     fail_with_writes_in_flight(unmount, |site| site.restart(OWNER).unwrap());
+}
+
+#[test]
+#[ignore = "played inside the NFS machine"]
+fn a_layered_disk_fails_over_with_no_fence_and_its_dead_owners_batch_lands_late() {
+    let relay = Relay::default();
+    let site = Site::after(|| relay.put_in_front_of("host-0"));
+    site.import("golden", &random_bytes(2, MIB));
+    site.ok("disk clone vm --from golden");
+    let mut guest = site.start_guest(0, "vm");
+    guest.write(0, &[1; MIB / 2]);
+    site.ok("drain vm");
+
+    relay.hold_writes();
+    let mut content = random_bytes(1, MIB);
+    guest.write(0, &content);
+    wait_until("a batch is on its way to the server", || relay.held_writes() > 0);
+    site.signal(OWNER, libc::SIGKILL);
+    // No guest and no command asks for this takeover.
+    wait_until("a peer has logged the dead owner's writes", || site.exported("vm") == content);
+
+    overwrite(&site, 1, &mut content);
+    site.assert_holds(1, "vm", &content);
+    relay.let_writes_land();
+    site.assert_holds(2, "vm", &content);
+    overwrite(&site, 2, &mut content);
+    site.assert_holds(1, "vm", &content);
+    site.ok("disk check vm");
+    site.finish();
 }

@@ -29,7 +29,7 @@ fn a_disk_is_deleted_and_created_again() {
         write_through_every_host(&site, "vm", 3 * MIB, seed as u64);
         site.write(1, "vm", 0, &random_bytes(9, MIB));
         site.ok("disk delete vm");
-        assert!(!site.exported("vm").exists());
+        assert!(!site.on_server("vm").exists());
         site.assert_space_is_back(used_before);
     }
     site.finish();
@@ -61,7 +61,7 @@ fn a_disk_is_released_grown_and_adopted() {
     // The same file, with another size and content. It is changed on the server, so no client hears of it.
     site.ok("disk release vm");
     let grown = random_bytes(2, 6 * MIB);
-    fs::write(site.exported("vm"), &grown).unwrap();
+    fs::write(site.on_server("vm"), &grown).unwrap();
     site.ok("disk adopt vm");
     site.assert_serves(2, "vm", &grown);
     write_through_every_host(&site, "vm", 6 * MIB, 3);
@@ -69,8 +69,8 @@ fn a_disk_is_released_grown_and_adopted() {
     // Another file of the same size, as when a backup is restored.
     site.ok("disk release vm");
     let restored = random_bytes(4, 6 * MIB);
-    fs::write(site.exported("restored"), &restored).unwrap();
-    fs::rename(site.exported("restored"), site.exported("vm")).unwrap();
+    fs::write(site.on_server("restored"), &restored).unwrap();
+    fs::rename(site.on_server("restored"), site.on_server("vm")).unwrap();
     site.ok("disk adopt vm");
     site.assert_serves(2, "vm", &restored);
     let content = write_through_every_host(&site, "vm", 6 * MIB, 5);

@@ -23,7 +23,6 @@ fn with_a_small_wsize_no_write_depends_on_a_commit_that_only_its_own_host_could_
     let site = Site::after(|| remount("host-0", "wsize=8192"));
     site.ok("disk create vm --size 1MiB");
     let mut guest = site.start_guest(0, "vm");
-    // This makes the redo log, which nobody relies on before its maker has flushed it.
     guest.write(0, &[1; 4096]);
     site.ok("drain vm");
 
@@ -46,9 +45,9 @@ fn a_host_writes_nothing_through_a_link_to_what_it_has_mounted_soft() {
         remount("operator", "hard");
     };
     let unmount_second = || tool("umount").arg("--lazy").arg(second.path()).succeeds();
-    fs::create_dir(site.exported("elsewhere")).unwrap();
-    fs::write(site.exported("elsewhere/vm"), vec![0; MIB]).unwrap();
-    std::os::unix::fs::symlink(second.path().join("elsewhere/vm"), site.exported("vm")).unwrap();
+    fs::create_dir(site.on_server("elsewhere")).unwrap();
+    fs::write(site.on_server("elsewhere/vm"), vec![0; MIB]).unwrap();
+    std::os::unix::fs::symlink(second.path().join("elsewhere/vm"), site.on_server("vm")).unwrap();
     mount_second("hard,nosharecache");
     site.ok("disk adopt vm");
     unmount_second();
@@ -61,7 +60,7 @@ fn a_host_writes_nothing_through_a_link_to_what_it_has_mounted_soft() {
         assert!(drain.is_running(), "the drain has ended: {:?}", drain.finish());
         fs::read_to_string(site.log_path(Node::Host(0))).unwrap().contains("`soft` NFS mount")
     });
-    assert_same("the volume", &fs::read(site.exported("vm")).unwrap(), &vec![0; MIB]);
+    assert_same("the volume", &fs::read(site.on_server("vm")).unwrap(), &vec![0; MIB]);
     drop(drain);
     unmount_second();
 

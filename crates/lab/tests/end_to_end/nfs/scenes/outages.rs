@@ -1,6 +1,6 @@
 //! The storage goes away, wholly or for one host, or has no room.
 
-use crate::harness::{MIB, Run, Workload, assert_same, random_bytes, wait_until};
+use crate::harness::{LAYOUTS, MIB, Run, Workload, assert_same, random_bytes, wait_until};
 use crate::nfs::site::{HOSTS, PAST_A_TAKEOVER, Site, nfsctl};
 use blockpool_lab::cluster::Node;
 use std::time::Duration;
@@ -124,6 +124,65 @@ fn a_mount_goes_missing_and_comes_back() {
 
 #[test]
 #[ignore = "played inside the NFS machine"]
+fn the_whole_site_loses_power() {
+    let site = Site::start();
+    let (golden, disks) = (random_bytes(1, 2 * MIB), LAYOUTS.map(|layout| &layout[2..]));
+    site.import("golden", &golden);
+    let flushed = [&random_bytes(2, MIB), &golden[MIB..]].concat();
+    let latest = [&flushed[..MIB], &[7; 4096], &flushed[MIB + 4096..]].concat();
+    let mut guests = disks.map(|disk| {
+        site.ok(&format!("disk clone {disk} --from golden --{disk}"));
+        site.ok(&format!("disk durable-flush {disk} on"));
+        let mut guest = site.start_guest(0, disk);
+        guest.write(0, &flushed[..MIB]);
+        guest
+    });
+    guests.iter_mut().for_each(|guest| guest.flush());
+    guests.iter_mut().for_each(|guest| guest.write(MIB, &[7; 4096]));
+    site.kill_all_hosts().unwrap();
+    ["crash", "start"].into_iter().for_each(|step| _ = nfsctl(step));
+    site.cut_power();
+
+    for disk in disks {
+        site.wait_for_state(disk, "waiting");
+        site.ok(&format!("disk reopen {disk} --accept-data-loss"));
+        let mut content = site.content(&site.uri(1, disk));
+        assert!(content == flushed || content == latest, "{disk} is in no state that it has had since its flush");
+        content[..4096].fill(9);
+        site.write(2, disk, 0, &content[..4096]);
+        site.assert_holds(0, disk, &content);
+    }
+    site.finish();
+}
+
+#[test]
+#[ignore = "played inside the NFS machine"]
+fn a_layered_disk_moves_and_fails_over_on_a_full_export() {
+    let site = Site::start();
+    site.import("golden", &random_bytes(1, 2 * MIB));
+    site.ok("disk clone vm --from golden");
+    site.ok("disk create junk --size 16MiB --layered");
+    site.write(1, "junk", 0, &random_bytes(2, 8 * MIB));
+    site.ok("drain");
+
+    nfsctl("fill");
+    let mut content = random_bytes(3, 2 * MIB);
+    site.write(1, "vm", 0, &content);
+    content[..4096].fill(1);
+    site.start_guest(0, "vm").write(0, &content[..4096]);
+    site.kill(Node::Host(0)).unwrap();
+    content[MIB..][..4096].fill(2);
+    site.write(2, "vm", MIB, &content[MIB..][..4096]);
+    site.assert_serves(1, "vm", &content);
+
+    site.ok("disk delete junk");
+    site.assert_holds(2, "vm", &content);
+    site.ok("disk check vm");
+    site.finish();
+}
+
+#[test]
+#[ignore = "played inside the NFS machine"]
 fn the_export_fills_up() {
     let site = Site::start();
     site.ok("disk create junk --size 16MiB");
@@ -146,6 +205,6 @@ fn the_export_fills_up() {
     // The only way to make room, and this disk too has dirty data that can't be written.
     site.ok("disk delete junk");
     site.assert_holds(2, "vm", &content);
-    assert!(!site.exported("golden").exists());
+    assert!(!site.on_server("golden").exists());
     site.finish();
 }

@@ -1,4 +1,4 @@
-//! Saved logs are written on one client, merged on a second, and read on a third.
+//! A rescue file is written on one client, and read on another.
 
 use crate::harness::{MIB, random_bytes};
 use crate::nfs::site::Site;
@@ -15,13 +15,12 @@ fn etcd_is_lost_and_then_the_owners_daemon() {
     guest.write(0, &content);
     site.kill_daemon(Node::Host(0)).unwrap();
 
-    assert!(site.ok("recover --abandon-hosts").contains("so none is lost"));
+    site.ok("recover --abandon-hosts");
     for host in [1, 2].map(Node::Host) {
         site.wait_for_exit(host).unwrap();
     }
     (0..3).for_each(|host| site.restart(Node::Host(host)).unwrap());
-    site.ok("disk reopen --all --accept-data-loss");
-    site.assert_serves(2, "vm", &content);
+    site.assert_holds(2, "vm", &content);
     site.assert_exports("vm", &content);
     site.finish();
 }
