@@ -3,22 +3,19 @@
 use crate::site::{HOSTS, Site, wait_until};
 use crate::state::{Kind, Listing, SIZE_BYTES, content};
 use anyhow::{Context, Result, bail, ensure};
-use blockpool_array::{RedoLogName, identity_link};
-use blockpool_block::{BLOCK_BYTES, Block, BlockRange, VolumeId};
+use blockpool_array::identity_link;
+use blockpool_block::VolumeId;
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::Node;
-use blockpool_lab::stored::{self, Storage};
-use blockpool_log::Version;
-use blockpool_log::redo::{Chain, Ending, Layout, read_chain};
 use blockpool_nbd::Client;
 use serde_json::{Value, json};
 use std::fs;
-use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 /// The image that every lab has.
 pub const GOLDEN: &str = "golden";
 pub const RECOVER: &str = "recover --accept-data-loss";
+const REOPEN_DAMAGED: &str = "disk reopen NAME --accept-data-loss --accept-damage CODE";
 /// The seed of what a disk holds before its last write.
 const DRAINED: &str = "drained";
 /// The host that commands about a host are given.
@@ -27,19 +24,20 @@ const LAST_HOST: usize = HOSTS - 1;
 #[rustfmt::skip]
 pub const NOT_STOPPED: &[&str] = &[
     // These only read.
-    "status", "image list", "disk list", "completions", "libvirt xml",
+    "status", "image list", "disk list", "disk check", "completions", "libvirt xml",
     // These write only to a local folder.
-    "ca create", "ca enrol", "manual",
+    "ca create", "ca enrol", "manual", "disk export",
     // This writes only a boot trace, which is a hint: no read can be wrong for it.
     "image warm",
     // These change the cluster only as `disk attach`, `detach` and `handover` do, and need libvirt.
     "libvirt plug", "libvirt hook", "libvirt watch", "libvirt retry",
-    // These are the daemon, which `torture` stops.
+    // These are the daemon, which `make check` stops.
     "host", "writer",
 ];
 
 pub struct Case {
-    /// `NAME` stands for the subject, which is a new name in each trial, and `TOKEN` for its current token.
+    /// `NAME` stands for the subject, which is a new name in each trial, `TOKEN` for its current token, and `CODE` for
+    /// the code of its damage.
     pub command: &'static str,
     /// What sets this case apart from others with the same command.
     pub remark: &'static str,
@@ -129,16 +127,16 @@ pub const CASES: &[Case] = &[
         ..case("disk reopen NAME --accept-data-loss", disk_after_power_cut, Kind::Waiting, Kind::DURABLE)
     },
     Case {
-        remark: "with a damaged redo log",
-        ..case("disk reopen NAME --accept-data-loss", disk_with_damaged_redo_log, Kind::Waiting, Kind::DISK)
+        remark: "of a plain disk",
+        ..case(REOPEN_DAMAGED, disk_with_old_files, Kind::Waiting, Kind::DISK)
     },
     Case {
-        remark: "of a linked clone",
+        remark: "of a half-written clone",
         content: half_written,
-        ..case("disk reopen NAME --accept-data-loss", clone_with_damaged_chain, Kind::Waiting, Kind::CLONE)
+        ..case(REOPEN_DAMAGED, clone_with_old_files, Kind::Waiting, Kind::CLONE)
     },
     Case {
-        remark: "of a linked clone",
+        remark: "of a half-written clone",
         content: half_written,
         ..case(
             "disk restore NAME --from NAME.snapshot --reuse-name",
@@ -148,7 +146,7 @@ pub const CASES: &[Case] = &[
         )
     },
     Case {
-        remark: "of a linked clone",
+        remark: "of a half-written clone",
         content: half_written,
         ..case("disk release NAME", half_written_clone, Kind::CLONE, Kind::Volume)
     },
@@ -172,10 +170,15 @@ pub const CASES: &[Case] = &[
         content: |_| content(GOLDEN),
         ..case("disk clone NAME --from golden", |_, _| Ok(()), Kind::Nothing, Kind::CLONE)
     },
-    case("disk delete NAME", dirty_clone, Kind::CLONE, Kind::Nothing),
-    case("disk release NAME", dirty_clone, Kind::CLONE, Kind::Volume),
     Case {
-        conclude: volume_has_every_write,
+        content: |_| content(GOLDEN),
+        ..case("disk clone NAME --from golden --plain", |_, _| Ok(()), Kind::Nothing, Kind::CLONE)
+    },
+    case("disk delete NAME", dirty_clone, Kind::CLONE, Kind::Nothing),
+    Case { remark: "of a plain clone", ..case("disk delete NAME", dirty_plain_clone, Kind::CLONE, Kind::Nothing) },
+    Case { remark: "of a plain clone", ..case("disk release NAME", dirty_plain_clone, Kind::CLONE, Kind::Volume) },
+    Case {
+        conclude: array_has_every_write,
         opposite: Some("disk write-through NAME off"),
         ..case("disk write-through NAME on", disk_in_use, Kind::DISK, Kind::WRITE_THROUGH)
     },
@@ -183,7 +186,7 @@ pub const CASES: &[Case] = &[
         opposite: Some("disk durable-flush NAME off"),
         ..case("disk durable-flush NAME on", disk_in_use, Kind::DISK, Kind::DURABLE)
     },
-    Case { conclude: volume_has_every_write, ..case("drain NAME", disk_in_use, Kind::DISK, Kind::DISK) },
+    Case { conclude: array_has_every_write, ..case("drain NAME", disk_in_use, Kind::DISK, Kind::DISK) },
 ];
 
 pub fn volume(site: &Site, name: &str) -> Result<()> {
@@ -239,6 +242,11 @@ pub fn dirty_clone(site: &Site, name: &str) -> Result<()> {
     write_and_hang_up(site, name)
 }
 
+fn dirty_plain_clone(site: &Site, name: &str) -> Result<()> {
+    site.run(&format!("disk clone {name} --from {GOLDEN} --plain"))?;
+    write_and_hang_up(site, name)
+}
+
 /// The first half is the subject's own, and the second the image's.
 fn half_written(name: &str) -> Vec<u8> {
     [&content(name)[..SIZE_BYTES / 2], &content(GOLDEN)[SIZE_BYTES / 2..]].concat()
@@ -246,6 +254,10 @@ fn half_written(name: &str) -> Vec<u8> {
 
 fn half_written_clone(site: &Site, name: &str) -> Result<()> {
     site.run(&format!("disk clone {name} --from {GOLDEN}"))?;
+    write_half_and_close(site, name)
+}
+
+fn write_half_and_close(site: &Site, name: &str) -> Result<()> {
     drop(site.write(LAST_HOST, name, &content(name)[..SIZE_BYTES / 2])?);
     site.detach(name)?;
     wait_until("the disk is clean", || {
@@ -254,27 +266,29 @@ fn half_written_clone(site: &Site, name: &str) -> Result<()> {
     })
 }
 
-/// The note's block map is sound, but the note claims a batch that the ring doesn't have.
-fn clone_with_damaged_chain(site: &Site, name: &str) -> Result<()> {
-    half_written_clone(site, name)?;
-    let redo_log = site.volume(row(site, name)?["redo_log"].as_str().context("no redo log is listed")?);
-    let file = fs::File::options().read(true).write(true).open(redo_log)?;
-    let (layout, disk_blocks) = (Layout::for_disk(SIZE_BYTES as u64), (SIZE_BYTES / BLOCK_BYTES) as u64);
-    let read = |range: BlockRange| {
-        let mut bytes = vec![0; (range.end - range.start) as usize * BLOCK_BYTES];
-        file.read_exact_at(&mut bytes, range.start * BLOCK_BYTES as u64).expect("the redo log is there");
-        Block::split(&bytes)
-    };
-    let write = |addr: u64, block: &[u8]| file.write_all_at(block, addr * BLOCK_BYTES as u64);
-    let ring = read_chain(layout, disk_blocks, read)?.ring;
-    let through = Version { sequence: ring.end().version.sequence + 1, ..ring.end().version };
-    let batch = ring.encode(&[], [(0..1, &Block::new(&[1; BLOCK_BYTES]))].into_iter(), through, Ending::Whole);
-    (batch.start..).zip(&batch.blocks).try_for_each(|(position, block)| write(layout.address(position), &block[..]))?;
-    let Chain { ring, listed, .. } = read_chain(layout, disk_blocks, read)?;
-    write(ring.next_note_address(), &ring.next_note(Version::default(), &listed).0.encode()[..])?;
-    // A header that is lost alone would be rebuilt.
-    (batch.start..batch.end.position).try_for_each(|position| write(layout.address(position), &[0; BLOCK_BYTES]))?;
-    bring_damage_to_light(site, name)
+fn clone_with_old_files(site: &Site, name: &str) -> Result<()> {
+    half_written_clone(site, name).and_then(|()| set_files_back(site, name))
+}
+
+fn disk_with_old_files(site: &Site, name: &str) -> Result<()> {
+    empty_disk(site, name)?;
+    write_and_hang_up(site, name)?;
+    site.run(&format!("drain {name}")).and_then(|()| set_files_back(site, name))
+}
+
+/// The closed disk is written again with what it holds. Then its files are those from before, under the later head.
+fn set_files_back(site: &Site, name: &str) -> Result<()> {
+    let (folder, earlier) = (site.lab.disk_folder(name)?, site.path(&format!("{name}.earlier")));
+    copy(&folder, &earlier)?;
+    fs::remove_dir_all(earlier.join("head"))?;
+    write_half_and_close(site, name)?;
+    for entry in fs::read_dir(&folder)? {
+        Some(entry?.path()).filter(|path| path.is_file()).map(fs::remove_file).transpose()?;
+    }
+    copy(&earlier, &folder)?;
+    // A host finds the damage when it takes the disk over for this attach.
+    let attach = site.begin(&format!("disk attach {name} --host host-0"))?;
+    wait_until_waiting(site, name).map(|()| drop(attach))
 }
 
 fn snapshot_of_deleted_clone(site: &Site, name: &str) -> Result<()> {
@@ -307,7 +321,7 @@ fn write_again(site: &Site, name: &str) -> Result<Client> {
     site.write_as(LAST_HOST, &format!("{name}@{}", site.tokens(name)?[0]), &content(name))
 }
 
-/// Leaves the disk's content in its redo log alone, and its owner unable to apply it until the mounts are healed.
+/// Leaves the disk's content in its segments alone, and its owner unable to write it back until the mounts are healed.
 fn logged_disk(site: &Site, name: &str) -> Result<()> {
     empty_disk(site, name)?;
     let _first = site.write(LAST_HOST, name, &content(DRAINED))?;
@@ -326,14 +340,7 @@ fn disk_after_power_cut(site: &Site, name: &str) -> Result<()> {
     wait_until_waiting(site, name)
 }
 
-fn disk_with_damaged_redo_log(site: &Site, name: &str) -> Result<()> {
-    clean_disk(site, name)?;
-    let redo_log = site.volume(row(site, name)?["redo_log"].as_str().context("no redo log is listed")?);
-    fs::File::options().write(true).open(redo_log)?.write_all_at(&[0xee; 1 << 16], 0)?;
-    bring_damage_to_light(site, name)
-}
-
-/// Copies the array to `NAME.snapshot` while a disk's content is in its redo log alone, and deletes that disk.
+/// Copies the array to `NAME.snapshot` while a disk's content is in its segments alone, and deletes that disk.
 fn snapshot_of_deleted_disk(site: &Site, name: &str) -> Result<()> {
     logged_disk(site, name)?;
     copy(&site.volume("."), &site.path(&format!("{name}.snapshot")))?;
@@ -360,10 +367,8 @@ fn disk_of_dead_host(site: &Site, name: &str) -> Result<()> {
     let _first = site.write(LAST_HOST, name, &content(DRAINED))?;
     site.run("drain")?;
     let _second = write_again(site, name)?;
-    let generation = || anyhow::Ok(stored::read_rings(&Storage::of_lab(&site.lab), name)?.generation);
-    let before = generation()?;
     site.lab.kill(Node::Host(LAST_HOST))?;
-    wait_until("the disk is served without a fence", || Ok(generation()? > before))
+    wait_until("the disk is served without a fence", || Ok(row(site, name)?["owner"] != Node::Host(LAST_HOST).to_string()))
 }
 
 fn disk_and_missing_host(site: &Site, name: &str) -> Result<()> {
@@ -404,8 +409,8 @@ pub fn replace_old_daemons(site: &Site) -> Result<()> {
     site.start_hosts()
 }
 
-fn volume_has_every_write(site: &Site, name: &str) -> Result<()> {
-    ensure!(site.stored(name)? == content(name), "the volume of {name} lacks acknowledged writes");
+fn array_has_every_write(site: &Site, name: &str) -> Result<()> {
+    ensure!(site.stored(name)? == content(name), "the array lacks acknowledged writes of {name}");
     Ok(())
 }
 
@@ -424,7 +429,7 @@ fn hosts_can_make_a_disk(site: &Site, _: &str) -> Result<()> {
     image(site, GOLDEN)?;
     dirty_clone(site, "first")?;
     site.run("drain")?;
-    volume_has_every_write(site, "first")?;
+    array_has_every_write(site, "first")?;
     site.run("disk delete first")?;
     site.run(&format!("image delete {GOLDEN}"))
 }
@@ -435,14 +440,11 @@ pub fn drain_dirty_disks(site: &Site) -> Result<()> {
     dirty.try_for_each(|row| site.attempt(&format!("drain {}", row["name"].as_str().unwrap())).map(drop))
 }
 
-/// A host finds it when it takes the disk over for this attach, and the first reopen only tells of it.
-fn bring_damage_to_light(site: &Site, name: &str) -> Result<()> {
-    let attach = site.begin(&format!("disk attach {name} --host host-0"))?;
-    wait_until_waiting(site, name).map(|()| drop(attach))?;
+/// A reopen without the code only tells of the damage.
+pub fn code_of_damage(site: &Site, name: &str) -> Result<String> {
     let first = site.attempt(&format!("disk reopen {name} --accept-data-loss"))?;
     ensure!(!first.succeeded, "damage was given up before any command had told of it");
-    ensure!(first.said.contains("to give that up run this again"), "the first reopen says: {}", first.said);
-    Ok(())
+    Ok(first.said.rsplit_once("--accept-damage ").context("the first reopen gives no code")?.1.to_owned())
 }
 
 fn wait_until_waiting(site: &Site, name: &str) -> Result<()> {

@@ -3,15 +3,14 @@
 //! Two names are of one kind if they differ only in numbers.
 
 use anyhow::{Result, ensure};
+use blockpool_array::DISKS_FOLDER;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 const BINS: &str = ".blockpool/bins";
-/// These notices go with their files.
-const SAVED_FILES: &str = ".blockpool/notices/saved/";
 
-/// Hosts add these as they start and work. The record of a deleted disk is kept for a week, and its name until it
-/// is used again. Every cluster that has ended leaves its notices and the name of its successor, for daemons and commands that wake late.
+/// Hosts add these as they start and work. A deleted disk's name is kept until it is used again.
+/// Every cluster that has ended leaves its notices and the name of its successor, for daemons and commands that wake late.
 const NOT_COUNTED: &[&str] = &[
     ".sessions",
     ".blockpool/notices",
@@ -20,13 +19,8 @@ const NOT_COUNTED: &[&str] = &[
     ".blockpool/chute.spare.",
     ".blockpool/spare-room.",
     "/blockpool/latest-visit",
-    "/blockpool/progress/",
     "/blockpool/members/",
-    "/blockpool/sessions/",
-    "/blockpool/logged-marks/",
     "/blockpool/last-change/",
-    "/blockpool/tombstones/",
-    "/blockpool/records/",
     "/blockpool/former-disks/",
 ];
 
@@ -37,7 +31,7 @@ impl Inventory {
     pub fn of(names: impl IntoIterator<Item = String>) -> Inventory {
         let mut counts = BTreeMap::new();
         let counts_for =
-            |name: &String| name.starts_with(SAVED_FILES) || !NOT_COUNTED.iter().any(|prefix| name.starts_with(prefix));
+            |name: &String| !is_a_disks_file(name) && !NOT_COUNTED.iter().any(|prefix| name.starts_with(prefix));
         let counted = names.into_iter().filter(counts_for);
         for name in counted.filter(|name| !is_in_a_bin(name)).map(without_manifest_number).collect::<BTreeSet<_>>() {
             *counts.entry(kind_of(&name)).or_default() += 1;
@@ -57,6 +51,11 @@ impl Inventory {
         ensure!(surplus.is_empty(), "these are left over: {surplus:?}");
         Ok(())
     }
+}
+
+/// How many files a disk has depends on its owners' batches and on the cleaner. Its folder and its head are counted.
+fn is_a_disks_file(name: &str) -> bool {
+    name.strip_prefix(DISKS_FOLDER).is_some_and(|inner| inner.matches('/').count() > 1 && !inner.ends_with("/head"))
 }
 
 /// A volume's bin may hold drafts for as long as the volume lives, so its content counts only once all are deleted.

@@ -208,6 +208,9 @@ impl<'a> Bench<'a> {
         if command.contains("TOKEN") {
             command = command.replace("TOKEN", self.site.tokens(&name)?.first().context("it is not attached")?);
         }
+        if command.contains("CODE") {
+            command = command.replace("CODE", &cases::code_of_damage(self.site, &name)?);
+        }
         Ok(Subject { command, name, before, after })
     }
 
@@ -386,10 +389,7 @@ impl<'a> Bench<'a> {
             site.note(format!("the operator removes the file {name}"));
             std::fs::remove_file(site.volume(name))?;
         }
-        // Nor does anything else know that the operator has been told of a disk's damage (R28).
-        if self.run_again(subject)?.said.contains("to give that up run this again") {
-            self.run_again(subject)?;
-        }
+        self.run_again(subject)?;
         self.conclude(subject)?;
         Listing::of(site)?.ensure(site, name, &subject.after).map(|()| subject.after.clone())
     }
