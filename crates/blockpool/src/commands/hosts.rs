@@ -6,6 +6,7 @@ use super::{Operator, notice, some_of};
 use anyhow::{Context, Result, anyhow, ensure};
 use blockpool_block::{Incarnation, SessionId};
 use blockpool_cluster::etcd::HostEntry;
+use blockpool_cluster::links;
 use blockpool_disk::{Stats, Trouble};
 use futures::future::join_all;
 use std::time::{Duration, Instant};
@@ -94,6 +95,12 @@ impl Operator {
         loop {
             if let Ok(left) = timeout(POLL, &mut left).await {
                 left.with_context(|| format!("{name} ended before it had left; see `blockpool status`"))?;
+                let volumes = status.array.volumes.iter().filter(|(_, trouble)| **trouble == links::Trouble::WriteLost);
+                let volumes = Vec::from_iter(volumes.map(|(volume, _)| volume));
+                if !volumes.is_empty() {
+                    let volumes = some_of(&volumes);
+                    notice(&format!("{name} has left, but a write to {volumes} may still land; reboot it now"));
+                }
                 return self.wait_until_ended(&entry, status.id).await;
             }
             let Ok(status) = self.contacts.status(entry.address).await else { continue };

@@ -4,6 +4,7 @@ use super::contacts::name_of;
 use super::{Operator, some_of};
 use anyhow::Result;
 use blockpool_block::SessionId;
+use blockpool_cluster::etcd::EtcdError;
 use blockpool_disk::Trouble;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -40,6 +41,7 @@ pub(super) fn patience(trouble: &Trouble) -> Option<Duration> {
 }
 
 impl Operator {
+    /// A host takes a full etcd for a silent one, so this fails with the real reason then.
     pub(super) async fn wait_for(&self, trouble: Trouble) -> Result<Wait> {
         let mut hosts = Vec::new();
         match &trouble {
@@ -49,6 +51,7 @@ impl Operator {
                 }
             }
             Trouble::Unfenced(session) => hosts.extend(self.holder_of(*session).await),
+            Trouble::NoEtcd if self.etcd.is_full().await? => return Err(EtcdError::Full.into()),
             _ => {}
         }
         hosts.sort();

@@ -322,7 +322,7 @@ fn status_and_metrics_name_an_overdue_handover_and_a_host_that_is_gone() {
 }
 
 #[test]
-fn a_disk_that_waits_is_not_attached_but_can_be_detached_or_reopened() {
+fn a_disk_that_waits_is_neither_attached_nor_detached_until_it_is_reopened() {
     let cluster = with_disk(Backend::StandIn);
     cluster.ok("disk create scrap --size 1MiB");
     let [vm, scrap] = ["vm", "scrap"].map(|disk| cluster.attach_on(0, disk));
@@ -336,6 +336,8 @@ fn a_disk_that_waits_is_not_attached_but_can_be_detached_or_reopened() {
     cluster.start_all_hosts().unwrap();
     cluster.wait_for_state("vm", "waiting");
     assert!(cluster.fails("disk attach vm --host host-1").contains("blockpool disk reopen vm"));
+    assert!(cluster.fails(&format!("disk detach scrap {}", scrap.token)).contains("blockpool disk reopen scrap"));
+    cluster.ok("disk reopen scrap --accept-data-loss");
     cluster.detach("scrap", scrap.token).unwrap();
     cluster.ok("disk delete scrap");
 

@@ -1,4 +1,4 @@
-//! The fence agent is only asked whether a silent host is off (R12), and no disk waits for it to be served (R23).
+//! The fence agent is only asked whether a silent host is off (R12), and no disk waits for it to be served (S13).
 
 use crate::harness::{Cluster, Run, nbd, program, tool, wait_until};
 use blockpool_lab::abilities::Ability;
@@ -52,6 +52,9 @@ impl Site {
             let disk = format!("d{host}{number}");
             cluster.ok(&format!("disk create {disk} --size 1MiB"));
             let mut guest = cluster.start_guest(host, &disk);
+            // Only an owner that has written the volume needs a fence.
+            guest.write(0, &[1; 4096]);
+            cluster.ok(&format!("drain {disk}"));
             guest.write(0, &WRITTEN);
             guests.push((disk, guest));
         }
@@ -102,6 +105,7 @@ impl Site {
 
     #[track_caller]
     fn assert_is_served_unfenced(&self, disk: &str, former_owner: &str) {
+        wait_until("its write-back waits", || self.cluster.disk(disk)["unfenced"] != json!([]));
         let row = self.cluster.disk(disk);
         assert!(row["state"] == "dirty" && row["unfenced"] == json!([former_owner]), "{row}");
     }
@@ -267,16 +271,14 @@ fn an_agent_that_may_cut_power_is_never_run_and_all_that_waits_names_the_unfence
     let mut guest = site.move_guest("d00");
     guest.write(0, &WRITTEN);
     guest.write(8192, &WRITTEN);
-    wait_until("its writes are logged", || cluster.disk("d00")["ring_lasts_seconds"].is_number());
+    wait_until("its writes are logged", || cluster.disk("d00")["unlogged_bytes"] == 0);
 
     site.assert_is_served_unfenced("d00", "host-0");
     assert!(cluster.ok("disk list").contains("can't drain until host-0 is fenced"));
     let status = site.status();
     assert!(status.contains("served, but waiting for host-0 to be fenced") && status.contains(VOUCH), "{status}");
-    assert!(status.contains("will be slowed in"), "{status}");
     let metrics = cluster.metrics(3);
-    let seconds_left = metrics.get("blockpool_unfenced_seconds_left", "former_owner=\"host-0\"");
-    assert!(seconds_left > 0.0 && seconds_left.is_finite(), "{seconds_left}");
+    assert!(metrics.get("blockpool_unfenced_disks", "former_owner=\"host-0\"") >= 1.0);
     assert!(metrics.get("blockpool_disks", "unfenced") >= 1.0 && metrics.get("blockpool_disks", "waiting") == 0.0);
 
     ["d01", "d02"].iter().for_each(|disk| cluster.detach_all(disk));
@@ -292,7 +294,7 @@ fn an_agent_that_may_cut_power_is_never_run_and_all_that_waits_names_the_unfence
 
     cluster.ok("fence host-0 --powered-off");
     site.assert_nothing_is_lost();
-    assert_eq!(cluster.metrics(3).series("blockpool_unfenced_seconds_left").count(), 0);
+    assert_eq!(cluster.metrics(3).series("blockpool_unfenced_disks").count(), 0);
     assert_eq!(site.asked(), [""; 0]);
 }
 
@@ -319,12 +321,12 @@ fn last_host_beside_a_dead_one(backend: Backend) -> Site {
         spec.settings.push("redo.interval = '1h'".into());
     });
     site.cluster.kill(Node::Host(0)).unwrap();
-    wait_until("the disks wait for the fence", || site.status().contains(VOUCH));
+    wait_until("the host is missed", || site.status().contains("host-0: down"));
     site
 }
 
 #[test]
-fn the_last_host_that_has_no_room_to_log_names_the_host_that_is_not_fenced() {
+fn the_last_host_that_has_no_room_to_log_says_so_and_leaves_once_it_has() {
     if !Ability::Fuse.is_here_or_skip() {
         return;
     }
@@ -332,13 +334,13 @@ fn the_last_host_that_has_no_room_to_log_names_the_host_that_is_not_fenced() {
     let cluster = &site.cluster;
     cluster.break_mount(MountFault::Full, Scope::mount(Node::Host(1))).unwrap();
     let mut evacuation = cluster.command(&["evacuate", "host-1"]).start();
-    let reminders = || fs::read_to_string(cluster.log_path(Node::Host(1))).unwrap().matches(VOUCH).count();
-    // The daemon reminds every 10 s, and the command speaks after 15.
-    wait_until("the daemon has named the host twice", || reminders() >= 2);
+    // The command speaks after 5 s.
+    sleep(Duration::from_secs(20));
+    assert!(evacuation.is_running(), "the host has left with writes that the array lacks");
 
     cluster.heal_mounts(None).unwrap();
     let said = evacuation.succeeds();
-    assert!(said.contains("host-1 is still leaving") && said.contains(VOUCH), "{said}");
+    assert!(said.contains("host-1 is still leaving") && said.contains("the array is full"), "{said}");
     assert_drains_once_it_is_back(&site);
 }
 

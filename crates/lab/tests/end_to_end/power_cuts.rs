@@ -1,4 +1,4 @@
-//! What a power cut of all hosts would lose, and how durable flush bounds it (R18).
+//! What a power cut of all hosts would lose, and how durable flush bounds it.
 
 use crate::harness::nbd::{Client, FLUSH, request};
 use crate::harness::{Cluster, MIB, PATIENCE, assert_same, random_bytes, wait_until};
@@ -76,7 +76,8 @@ fn what_a_guest_has_flushed_outlives_every_host() {
         cluster.cut_power();
         for name in ["flushed", "fua"] {
             cluster.wait_for_state(name, "waiting");
-            assert_eq!(cluster.ok(&format!("disk reopen {name} --accept-data-loss")), "");
+            let said = cluster.ok(&format!("disk reopen {name} --accept-data-loss"));
+            assert_eq!(said, format!("{name}: it returns to its last logged moment, as after a power cut\n"));
             assert_same(name, &cluster.connect(1, name).read(0, MIB), &content);
         }
     }

@@ -51,7 +51,7 @@ fn assert_holds(cluster: &Cluster, host: usize, content: &[u8]) {
     assert_same("the disk", &cluster.content(&cluster.uri(host, "vm")), content);
 }
 
-/// Gives the guest, and what the disk holds. That is in the redo log, and too little to be applied yet.
+/// Gives the guest, and what the disk holds. That is in its folder, and has not been written back yet.
 fn flush_durably(cluster: &Cluster) -> (nbd::Client, Vec<u8>) {
     cluster.ok("disk durable-flush vm on");
     let (mut guest, mut content) = (cluster.start_guest(0, "vm"), vec![0; DISK_BYTES]);
@@ -69,38 +69,37 @@ fn an_array_that_fails_reads_after_a_power_cut_costs_no_flushed_write() {
         return;
     }
     let cluster = cluster_with_disk(Backend::Mount, false);
-    let redo_log = cluster.disk("vm")["redo_log"].as_str().unwrap().to_owned();
     let (_guest, content) = flush_durably(&cluster);
     cluster.kill_all_hosts().unwrap();
-    cluster.break_mount(MountFault::Fail, Scope::volume(&redo_log)).unwrap();
+    cluster.break_mount(MountFault::Fail, cluster.segments_of("vm")).unwrap();
     cluster.start_all_hosts().unwrap();
     cluster.wait_for_state("vm", "waiting");
 
-    assert!(cluster.fails(REOPEN).contains("the redo log can't be read"));
-    assert!(cluster.fails(REOPEN_ALL).contains("name the disk"));
+    for reopen in [REOPEN, REOPEN_ALL] {
+        let refusal = cluster.fails(reopen);
+        assert!(refusal.contains("vm") && cluster.disk("vm")["state"] == "waiting", "{refusal}");
+    }
     cluster.heal_mounts(None).unwrap();
+    cluster.ok(REOPEN);
     assert_holds(&cluster, 1, &content);
-    assert_eq!(cluster.disk("vm")["redo_log"], redo_log);
 }
 
 #[test]
-fn a_redo_log_that_only_the_operators_machine_misses_after_a_recovery_is_kept() {
+fn files_that_only_the_operators_machine_misses_after_a_recovery_are_kept() {
     if !Ability::Fuse.is_here_or_skip() {
         return;
     }
     let cluster = cluster_with_disk(Backend::Mount, false);
-    let redo_log = cluster.disk("vm")["redo_log"].as_str().unwrap().to_owned();
     let (_guest, content) = flush_durably(&cluster);
     cluster.kill_all_hosts().unwrap();
     cluster.lose_etcd();
-    cluster.ok("recover --abandon-hosts --accept-data-loss");
+    cluster.ok("recover --abandon-hosts");
     cluster.start_all_hosts().unwrap();
-    let scope = Scope { mount: Some(OPERATORS_MOUNT.into()), ..Scope::volume(&redo_log) };
+    let scope = Scope { mount: Some(OPERATORS_MOUNT.into()), ..cluster.segments_of("vm") };
     cluster.break_mount(MountFault::Vanish, scope).unwrap();
 
-    cluster.command(&Vec::from_iter(REOPEN_ALL.split(' '))).start().finish();
+    cluster.ok(REOPEN_ALL);
     cluster.heal_mounts(None).unwrap();
-    assert_eq!(cluster.disk("vm")["redo_log"], redo_log);
     assert_holds(&cluster, 1, &content);
 }
 
@@ -110,20 +109,19 @@ fn blocks_that_only_the_owner_fails_to_read_are_not_given_up() {
         return;
     }
     let cluster = cluster_with_disk(Backend::Mount, false);
-    let redo_log = cluster.disk("vm")["redo_log"].as_str().unwrap().to_owned();
     let (first_guest, content) = flush_durably(&cluster);
-    // This host has none of the blocks in memory, and must read them back from the ring.
+    // This host has none of the blocks in memory, and must read them back from the folder.
     let owner = bystander(&holders(&cluster));
     let mut guest = cluster.start_guest(owner, "vm");
     guest.write(0, &content[..4096]);
     guest.flush();
-    let scope = Scope { mount: Some(format!("host-{owner}")), ..Scope::volume(&redo_log) };
+    let scope = Scope { mount: Some(format!("host-{owner}")), ..cluster.segments_of("vm") };
     cluster.break_mount(MountFault::Fail, scope).unwrap();
     drop((first_guest, guest));
-    // A host that can read nothing blames no block (R32), and reports the redo log only once it checks that for a drain.
-    assert!(cluster.fails("drain").contains("the redo log can't be read"));
+    assert!(cluster.fails("drain").contains("check the array"));
 
-    assert!(cluster.fails(REOPEN).contains("check its owner's path to the array"));
+    let refusal = cluster.fails(REOPEN);
+    assert!(refusal.contains("path") && !refusal.contains("--accept-damage"), "{refusal}");
     cluster.heal_mounts(None).unwrap();
     assert_holds(&cluster, 0, &content);
 }
@@ -208,8 +206,9 @@ fn a_vm_that_reconnects_is_refused_after_a_reopen_or_a_recovery() {
 
     cluster.kill_all_hosts().unwrap();
     cluster.lose_etcd();
-    cluster.ok("recover --abandon-hosts --accept-data-loss");
+    cluster.ok("recover --abandon-hosts");
     cluster.start_all_hosts().unwrap();
+    cluster.ok(REOPEN_ALL);
     assert_eq!([&first, &second].map(is_served), [false, false]);
     assert_same("the disk", &cluster.start_guest(1, "vm").read(0, MIB), &content[..MIB]);
 }
@@ -312,19 +311,19 @@ fn status_warns_against_powering_off_a_silent_member_with_the_only_copy() {
 }
 
 #[test]
-fn a_reopen_that_had_to_wait_for_a_fence_succeeds_when_it_is_run_again() {
+fn a_reopen_says_that_the_volume_waits_for_a_fence_and_may_be_run_again() {
     let cluster = cluster_with_disk(Backend::Files, false);
     let (_guest, content) = flush_durably(&cluster);
     cluster.kill_all_hosts().unwrap();
     (1..4).for_each(|host| cluster.restart(Node::Host(host)).unwrap());
     cluster.wait_for_state("vm", "waiting");
-    let refusal = cluster.fails(REOPEN);
+    let said = cluster.ok(REOPEN);
     cluster.ok("fence host-0 --powered-off");
     wait_until("the disk is served", || ["clean", "dirty"].contains(&cluster.disk("vm")["state"].as_str().unwrap()));
 
     cluster.ok(REOPEN);
     cluster.ok(REOPEN_ALL);
-    assert!(refusal.contains("disk vm is reopened, but waiting for host-0 to be fenced"), "{refusal}");
+    assert!(said.contains("vm: reopened, but") && said.contains("waiting for host-0 to be fenced"), "{said}");
     assert_holds(&cluster, 1, &content);
     cluster.write(1, "vm", 0, &[5; 4096]);
     assert!(cluster.fails(REOPEN).contains("nothing to reopen"));
@@ -347,4 +346,34 @@ fn a_vm_that_reconnects_by_a_constant_name_cannot_write_after_a_reopen() {
     cluster.attach("vm", 1, &["--as", "guest"]).unwrap();
     cluster.connect(1, "vm@guest").write(0, &[3; 4096]);
     assert!(!cluster.is_exported(0, "vm@guest"));
+}
+
+#[test]
+fn a_reopen_says_first_which_blocks_stay_unreadable_and_goes_on_only_with_its_code() {
+    let cluster = cluster_with_disk(Backend::Files, false);
+    cluster.ok("disk create layered --size 1MiB --layered");
+    let (mut guest, mut content) = (cluster.start_guest(0, "layered"), random_bytes(1, MIB));
+    guest.write(0, &content);
+    cluster.ok("drain");
+    cluster.kill_all_hosts().unwrap();
+    for segment in cluster.files_of("layered", ".log") {
+        let mut bytes = std::fs::read(&segment).unwrap();
+        let Some(at) = bytes.windows(64).position(|found| found == &content[8192..][..64]) else { continue };
+        bytes[at] ^= 1;
+        std::fs::write(segment, bytes).unwrap();
+    }
+    cluster.start_all_hosts().unwrap();
+    cluster.wait_for_state("layered", "waiting");
+
+    let shown = cluster.command(&["disk", "reopen", "--all"]).start().finish();
+    assert!(!shown.status.success() && shown.stdout.contains("4.0 KiB of it is damaged"), "{shown:?}");
+    cluster.fails("disk reopen layered --accept-data-loss --accept-damage 00000000");
+    assert_eq!(cluster.disk("layered")["state"], "waiting");
+    assert_eq!(cluster.reopen_damaged("layered"), shown.stdout);
+    let mut guest = cluster.start_guest(1, "layered");
+    guest.send(&nbd::request(nbd::READ, 8192, 4096)).unwrap();
+    assert_ne!(guest.reply().unwrap(), 0, "a damaged block was served");
+    content[8192..][..4096].fill(5);
+    guest.write(8192, &[5; 4096]);
+    cluster.assert_holds(2, "layered", &content);
 }

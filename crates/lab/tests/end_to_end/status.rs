@@ -1,6 +1,7 @@
 //! What `blockpool status` tells an operator, and what they can do about it.
 
 use crate::harness::{Cluster, MIB, Run, nbd, program, random_bytes, wait_until};
+use blockpool_lab::abilities::Ability;
 use blockpool_lab::cluster::Node;
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
@@ -41,6 +42,43 @@ fn a_forgotten_host_that_was_only_paused_counts_again() {
     cluster.ok("forget host-2");
     cluster.resume(Node::Host(2));
     wait_for_status(&cluster, 0, "OK: 3 of 3 hosts up");
+}
+
+#[test]
+fn a_host_is_forgotten_right_after_its_evacuation() {
+    let cluster = Cluster::with(|spec| spec.hosts = 8);
+    for host in 2..8 {
+        cluster.ok(&format!("evacuate host-{host}"));
+        cluster.ok(&format!("forget host-{host}"));
+    }
+    wait_for_status(&cluster, 0, "OK: 2 of 2 hosts up");
+}
+
+#[test]
+fn a_dead_member_of_etcd_is_named_until_it_is_back() {
+    let cluster = Cluster::with(|spec| spec.etcd_members = 3);
+    wait_for_status(&cluster, 0, "OK");
+    cluster.kill(Node::Etcd(1)).unwrap();
+    wait_for_status(&cluster, 1, &format!("{}: this member of etcd doesn't answer", cluster.etcd()[1].endpoint));
+    cluster.restart(Node::Etcd(1)).unwrap();
+    wait_for_status(&cluster, 0, "OK");
+}
+
+#[test]
+fn copies_that_share_a_domain_while_another_is_up_are_a_warning() {
+    if !Ability::Namespaces.is_here_or_skip() {
+        return;
+    }
+    let cluster = Cluster::with(|it| (it.hosts, it.replicas, it.failure_domains, it.namespaces) = (5, 2, Some(3), true));
+    cluster.ok("disk create vm --size 1MiB");
+    // Host 2 is alone in its domain, and stays a member.
+    cluster.cut(&[Node::Host(0)], &[Node::Host(2)]).unwrap();
+    let mut guest = cluster.start_guest(0, "vm");
+    guest.write(0, &[1; 4096]);
+    wait_for_status(&cluster, 1, "vm: copies of its writes share a failure domain");
+    cluster.heal().unwrap();
+    wait_for_status(&cluster, 0, "OK");
+    assert!(cluster.disk("vm")["peers"].as_array().unwrap().contains(&"host-2".into()));
 }
 
 #[test]

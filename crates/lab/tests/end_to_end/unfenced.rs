@@ -1,8 +1,6 @@
-//! An owner is gone and nothing fences it (R23). Its disks are served again, and their volumes wait for the fence.
+//! An owner is gone and nothing fences it (S13). Its disks are served again, and their volumes wait for the fence.
 
-use crate::harness::{Cluster, MIB, Workload, assert_same, nbd, random_bytes, wait_until};
-use crate::redo_logs::RedoFile;
-use crate::redo_logs::restoring::snapshot;
+use crate::harness::{Cluster, MIB, Run, Workload, assert_same, copy_array_folder, nbd, random_bytes, wait_until};
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::{Backend, Node};
@@ -28,7 +26,6 @@ struct Disk {
 }
 
 impl Disk {
-    /// An adopted volume has no direct writes, so all that is written to it goes through the ring.
     fn adopt(cluster: &Cluster, name: &'static str, bytes: usize) -> Disk {
         fs::File::create(cluster.volumes_dir().join(name)).unwrap().set_len(bytes as u64).unwrap();
         cluster.ok(&format!("disk adopt {name}"));
@@ -53,18 +50,18 @@ impl Disk {
         assert_same(self.name, &cluster.content(&cluster.uri(host, self.name)), &self.content);
     }
 
-    /// Also waits until its redo log has given the other rings' space back.
+    /// Also waits until its folder has given its space back.
     #[track_caller]
     fn assert_drains(&self, cluster: &Cluster) {
         cluster.ok(&format!("drain {}", self.name));
         assert_same("the volume", &cluster.volume(self.name), &self.content);
-        let redo_log = RedoFile::of(cluster, self.name).path;
-        wait_until("the redo log has shrunk", || redo_log.metadata().unwrap().blocks() * 512 < 3 * MIB as u64);
+        let files = || cluster.files_of(self.name, "").into_iter().flat_map(|file| file.metadata());
+        wait_until("the folder has shrunk", || files().map(|file| file.blocks() * 512).sum::<u64>() < 3 * MIB as u64);
         cluster.wait_for_state(self.name, "clean");
     }
 }
 
-/// Gives the owner two disks with 100 MB that is logged and not applied, since its writes to their volumes meet
+/// Gives the owner two disks with 100 MB that is logged and not written back, since its writes to their volumes meet
 /// `fault`. Then that strikes its whole mount, while it logs some more.
 fn disks_with_backlogs(cluster: &Cluster, fault: MountFault) -> [Disk; 2] {
     let mut disks = DISKS.map(|name| Disk::adopt(cluster, name, BACKLOG_BYTES));
@@ -75,8 +72,8 @@ fn disks_with_backlogs(cluster: &Cluster, fault: MountFault) -> [Disk; 2] {
         cluster.break_mount(fault, Scope { volume: Some(disk.name.into()), ..Scope::mount(OWNER) }).unwrap();
         disk.write(client, 0, BACKLOG_BYTES);
         client.flush();
-        assert_eq!(cluster.disk(disk.name)["dirty_bytes"], BACKLOG_BYTES);
     }
+    let _drain = cluster.command(&["drain"]).start();
     wait_until("a write to a volume hangs", || cluster.is_in_a_write(OWNER));
     sleep(Duration::from_secs(2));
     cluster.break_mount(fault, Scope::mount(OWNER)).unwrap();
@@ -94,7 +91,6 @@ fn assert_served_without_a_fence(cluster: &Cluster, disks: &mut [Disk]) {
     for (disk, volume) in disks.iter_mut().zip(volumes) {
         disk.assert_is_served(cluster, 1);
         (1..4).for_each(|host| disk.overwrite_through(cluster, host));
-        assert!(cluster.rings(disk.name).stretches > 0, "the chain of {} has no stretch", disk.name);
         cluster.assert_waits_for_a_fence(disk.name);
         assert_same("the volume", &cluster.volume(disk.name), &volume);
     }
@@ -109,7 +105,7 @@ fn let_late_writes_land(cluster: &Cluster) {
 }
 
 #[test]
-fn a_dead_hosts_disks_are_served_at_once_and_applied_after_the_operators_word() {
+fn a_dead_hosts_disks_are_served_at_once_and_written_back_after_the_operators_word() {
     let Some(cluster) = on_mount(false) else { return };
     let mut disks = disks_with_backlogs(&cluster, MountFault::Hang);
     cluster.kill(OWNER).unwrap();
@@ -158,29 +154,28 @@ fn a_host_that_is_cut_off_gets_the_array_back_first_and_does_no_harm() {
     disks.iter().for_each(|disk| disk.assert_is_served(&cluster, 0));
 }
 
-/// Two owners die in turn, each with writes that it has logged and not applied. Host 2 then logs some of its own.
-fn disk_with_two_stretches() -> (Cluster, Disk) {
+/// Two owners die in turn, each with writes that it has logged and not written back. Host 2 then logs some of its own.
+fn disk_with_two_dead_owners() -> (Cluster, Disk) {
     let cluster = Cluster::with(|spec| (spec.backend, spec.hosts) = (Backend::Files, 4));
     let mut disk = Disk::adopt(&cluster, "vm", 8 * MIB);
     for host in 0..3 {
         let mut client = cluster.start_guest(host, "vm");
-        // So few blocks are not worth applying yet. Each owner overwrites a part of the last one's.
+        // So few blocks are not worth writing back yet. Each owner overwrites a part of the last one's.
         disk.write(&mut client, host * 16 * 4096, 24 * 4096);
         client.flush();
         let holds_copies = |host: usize| cluster.metrics(host).sum("blockpool_mirrored_bytes") > 0.0;
-        wait_until("only the redo log has the writes", || !(host..4).any(holds_copies));
+        wait_until("only the folder has the writes", || !(host..4).any(holds_copies));
         if host < 2 {
             cluster.kill(Node::Host(host)).unwrap();
         }
     }
-    assert_eq!(cluster.rings("vm").stretches, 2);
     assert_same("the volume", &cluster.volume("vm"), &vec![0; 8 * MIB]);
     (cluster, disk)
 }
 
 #[test]
-fn a_chain_with_stretches_outlasts_a_power_cut() {
-    let (cluster, disk) = disk_with_two_stretches();
+fn the_log_of_three_owners_outlasts_a_power_cut() {
+    let (cluster, disk) = disk_with_two_dead_owners();
     cluster.cut_power();
     cluster.wait_for_state("vm", "waiting");
     cluster.ok("disk reopen vm --accept-data-loss");
@@ -189,12 +184,12 @@ fn a_chain_with_stretches_outlasts_a_power_cut() {
 }
 
 #[test]
-fn a_chain_with_stretches_outlasts_the_loss_of_etcd() {
-    let (cluster, mut disk) = disk_with_two_stretches();
+fn the_log_of_three_owners_outlasts_the_loss_of_etcd() {
+    let (cluster, mut disk) = disk_with_two_dead_owners();
     let mut client = cluster.start_guest(2, "vm");
     disk.write(&mut client, MIB, 4096);
     cluster.lose_etcd();
-    cluster.ok("recover --abandon-hosts --accept-data-loss");
+    cluster.ok("recover --abandon-hosts");
     for host in [2, 3].map(Node::Host) {
         cluster.wait_for_exit(host).unwrap();
         cluster.start(host).unwrap();
@@ -208,9 +203,10 @@ fn a_chain_with_stretches_outlasts_the_loss_of_etcd() {
 }
 
 #[test]
-fn a_disk_is_restored_from_a_snapshot_of_a_chain_with_stretches() {
-    let (cluster, disk) = disk_with_two_stretches();
-    cluster.ok(&format!("disk restore vm --from {} --as restored", snapshot(&cluster)));
+fn a_disk_is_restored_from_a_snapshot_of_the_log_of_three_owners() {
+    let (cluster, disk) = disk_with_two_dead_owners();
+    copy_array_folder(cluster.volumes_dir(), cluster.path("snapshot"));
+    cluster.ok(&format!("disk restore vm --from {} --as restored", cluster.path("snapshot")));
     let restored = Disk { name: "restored", ..disk };
     restored.assert_is_served(&cluster, 3);
     restored.assert_drains(&cluster);
@@ -240,11 +236,12 @@ fn a_host_without_the_array_takes_no_disk_from_the_dead_nor_from_the_living() {
         let Node::Host(successor) = successor else { panic!() };
         assert_ne!(successor, blind, "with {fault:?}");
         let workload = Workload::start(cluster.start_guest(successor, "vm"), disk.content, 1);
+        let epoch = cluster.disk("vm")["epoch"].clone();
         workload.goes_on();
         sleep(Duration::from_secs(3));
         workload.goes_on();
         disk.content = workload.stop();
-        assert_eq!(cluster.disk("vm")["epoch"], epoch + 1, "the disk has moved again, with {fault:?}");
+        assert_eq!(cluster.disk("vm")["epoch"], epoch, "the disk has moved again, with {fault:?}");
         drop(hopeless);
         cluster.ok("fence host-0 --powered-off");
         disk.assert_drains(&cluster);

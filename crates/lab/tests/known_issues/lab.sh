@@ -120,6 +120,11 @@ flip() { /usr/bin/python3 -c 'import sys; f=open(sys.argv[1],"r+b"); o=int(sys.a
 snapshot() { mkdir "$1" && cp --sparse=always "$V"/* "$1" || exit 2; }
 # put_back SNAPSHOT NAME...: overwrites these files of the array in place, as a NAS does when it reverts to a snapshot
 put_back() { local f; for f in "${@:2}"; do cp --sparse=always "$1/$f" "$V/$f" || exit 2; done; }
+# keep_folder DISK COPY, set_folder DISK COPY: copies a disk's folder, and puts such a copy in its place
+keep_folder() { local folder; folder=$V/$(field "$1" folder); await 30 cp -aT "$folder" "$W/$1.$2" 2>/dev/null || exit 2; }
+set_folder() { local folder; folder=$(field "$1" folder); find "$V/${folder:?}" -type f -delete; cp -aT "$W/$1.$2" "$V/$folder" || exit 2; }
+# damage_code NAME...: the code for the damage that a reopen shows and refuses to give up
+damage_code() { within 90 disk reopen "$@" --accept-data-loss 2>&1 | tee -a "$W/shown" | grep -oP -- '--accept-damage \K\w+'; }
 # new_files NAME COMMAND...: runs a command of blockpool's, and lists the files that it adds to the array in $W/NAME.files
 new_files() { ls -d "$V"/* >"$W/before"; bp "${@:2}" || exit 2; ls -d "$V"/* | grep -vxFf "$W/before" >"$W/$1.files"; }
 # drop_digest NAME...: from the manifests in these lists

@@ -39,7 +39,9 @@ scripts! {
     drain_says_nothing_of_failing_volume, [Fuse], Fixed;
     device_read_from_page_cache, [LoopDevices], Fixed;
     full_etcd_shows_ok, [], Fixed;
-    full_ring_shows_no_wait, [], Fixed;
+    hanging_guest_shows_a_warning, [Namespaces], Fixed;
+    filling_array_shows_ok, [LoopDevices], Fixed;
+    held_write_shows_no_wait, [], Fixed;
     remount_hides_reboot, [Fuse, Root], Fixed;
     drained_disk_stays_dirty, [], Fixed;
     drain_passes_attached_client, [], Open("left the disk dirty");
@@ -47,7 +49,7 @@ scripts! {
     small_host_waits_for_fence, [Fuse], Fixed;
     idle_disk_needs_reopen, [], Open("had no VM: waiting");
     unused_disk_comes_to_need_a_reopen, [], Fixed;
-    unused_disk_is_applied_after_the_fence, [], Fixed;
+    unused_disk_is_written_back_after_the_fence, [], Fixed;
     last_hosts_flag_stops_disk, [Fuse], Open("all back: hung");
     reopen_advises_removing_sound_file, [], Fixed;
     open_connection_needs_reopen, [], Open("waits for a reopen");
