@@ -510,19 +510,15 @@ pub enum DiskCommand {
     },
     /// Serve a waiting disk again, without the writes that were lost
     ///
-    /// For when more than N hosts have crashed, or after `blockpool recover`. The disk comes back as it
-    /// was at its last logged moment, as a physical one does after a power cut. Stop its VM first. All attachments end.
-    /// The command gives up only what the disk is waiting for. If it then finds the redo log damaged, gone or old, it stops and says so.
-    /// For a disk that waits for that reason, it moves the redo log aside and starts a new one, or goes back to the old copy.
-    /// The disk may then hold a mix of older and newer blocks.
-    /// Unless a drain or a reopen has told of that very damage, the command only tells of it, and must be run again.
-    /// A linked clone needs --volume-only if its redo log has lost the list of the blocks that its guest has written,
-    /// or if its volume is old and lacks some of them.
+    /// For when more than N hosts have crashed, or the disk's files are damaged or old. The disk comes back as it really was
+    /// at some moment: usually its last logged one, as a physical disk does after a power cut. Damaged blocks stay unreadable
+    /// until they are written again. The command first says what each disk would lose, and with no option does no more.
+    /// Stop the disk's VM first. All attachments end.
     Reopen {
         /// Which disks
         #[arg(value_name = "NAME", required_unless_present = "all")]
         names: Vec<String>,
-        /// Every disk that waits for this. A redo log that can't be read, or that a reopen has found damaged, is given up only by name
+        /// Every disk that waits for this
         // Saves naming each disk. Off, since a reopen gives writes up. Use it after a power cut of the whole site
         // (journal/reopen-gives-up-sound-redo-log.md).
         #[arg(long, conflicts_with = "names")]
@@ -532,12 +528,11 @@ pub enum DiskCommand {
         // none can (journal/reopen-gives-up-sound-redo-log.md).
         #[arg(long)]
         accept_data_loss: bool,
-        /// Move a redo log that is an old copy aside instead of applying it, because the volume is newer. Or do
-        /// without a linked clone's lost block map: blocks that its guest has set to zeros may be the image's again
-        // Gains a way out for those two cases. Off, since it gives up more than a plain reopen. Use it when a refusal
-        // names it, and the right files can't be put back (journal/clone-without-map-has-no-way-out.md).
-        #[arg(long)]
-        volume_only: bool,
+        /// Also give up what damaged or old files lack. A run without this option shows that, and gives the code for it
+        // Gains a way out when the array has lost data. Off, since that gives up drained writes. Use it when the right
+        // files can't be put back (journal/commands-on-the-new-core.md).
+        #[arg(long, value_name = "CODE", requires = "accept_data_loss")]
+        accept_damage: Option<String>,
     },
 }
 

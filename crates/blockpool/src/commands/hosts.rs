@@ -155,3 +155,7 @@ impl Operator {
         Ok(running)
     }
 }
+
+async fn on_array<T>(work: impl Future<Output = Result<T, blockpool_array::Error>>) -> Result<T> {
+    Ok(timeout(MARK_WITHIN, work).await.ok().context("it doesn't answer")??)
+}
