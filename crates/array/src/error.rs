@@ -38,6 +38,9 @@ pub enum Error {
     /// As [`Error::Refused`], but the mount is read-only.
     #[error("{0}")]
     ReadOnly(String),
+    /// Another program has locked the volume.
+    #[error("{0}")]
+    InUse(String),
 }
 
 impl From<Error> for ArrayError {

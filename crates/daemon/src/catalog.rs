@@ -181,7 +181,15 @@ impl Catalog {
         let (volumes, _opening) = (vec![image.volume.clone()], self.begin_opening(&name));
         Ok((
             info,
-            Opened { name, export: Export::Image(image), volumes, access: Access::ReadOnly, via: self.via, _opening },
+            Opened {
+                name,
+                export: Export::Image(image),
+                volumes,
+                access: Access::ReadOnly,
+                via: self.via,
+                home_lock: None,
+                _opening,
+            },
         ))
     }
 
@@ -202,7 +210,18 @@ impl Catalog {
         let access = token.map_or(Access::ReadOnly, |token| Access::of(token, &head.attachments));
         let volumes = record.origin.iter().map(|image| &image.volume).chain(&record.home).cloned().collect();
         let export = Export::Disk(Box::new(blockpool_disk::Export { disk: record.id, head, token }));
-        Ok((info, Opened { _opening: self.begin_opening(&name), name, export, volumes, access, via: self.via }))
+        Ok((
+            info,
+            Opened {
+                _opening: self.begin_opening(&name),
+                name,
+                export,
+                volumes,
+                access,
+                via: self.via,
+                home_lock: None,
+            },
+        ))
     }
 
     fn check_index(&self, name: &str, Image { volume, index, .. }: &Image) -> Result<(), String> {

@@ -6,6 +6,7 @@
 use super::acceptor::{Heard, accept_forever};
 use super::access::Transport;
 use super::catalog::{Catalog, RETRY_PAUSE};
+use super::home_locks::HomeLocks;
 use super::mailbox::{Event, Mailbox};
 use super::opened::Opened;
 use blockpool_array::Array;
@@ -33,6 +34,7 @@ pub struct Handshakes {
     pub mailbox: Mailbox,
     pub catalog: Catalog,
     pub array: Array,
+    pub home_locks: HomeLocks,
     /// Told when an operator asks the host to leave.
     pub evacuation: Arc<Notify>,
     pub background: Handle,
@@ -195,7 +197,11 @@ impl Exports for Handshakes {
     }
 
     async fn open(&mut self, name: &str) -> Result<(ExportInfo, Opened), String> {
-        self.catalog.open(name).await
+        let (info, mut opened) = self.catalog.open(name).await?;
+        if let Some(home) = opened.home() {
+            opened.home_lock = Some(self.home_locks.take(home).await?);
+        }
+        Ok((info, opened))
     }
 }
 

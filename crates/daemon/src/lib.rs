@@ -21,6 +21,7 @@ mod fence_agent;
 mod former_owners;
 mod handshakes;
 mod heap;
+mod home_locks;
 mod lifecycle;
 mod listeners;
 mod log_limit;

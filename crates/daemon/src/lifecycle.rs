@@ -8,6 +8,7 @@ use super::driver::Driver;
 use super::fence_agent::{self, FenceAgent};
 use super::former_owners::FormerOwners;
 use super::handshakes::Handshakes;
+use super::home_locks::HomeLocks;
 use super::listeners::Listeners;
 use super::mailbox::{Event, Mailbox};
 use super::recovery::Presence;
@@ -89,6 +90,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
         mailbox: mailbox.clone(),
         catalog,
         array: array.clone(),
+        home_locks: HomeLocks::new(array.clone()),
         evacuation: evacuation.clone(),
         background: Handle::current(),
     };
@@ -102,7 +104,8 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     tls_thread.spawn(handshakes.serve_port(listeners.port, port_tls, me));
 
     let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
-    let departure = Departure { mailbox: mailbox.clone(), membership, presence, nbd, nbd_socket: host.nbd_socket.clone() };
+    let departure =
+        Departure { mailbox: mailbox.clone(), membership, presence, nbd, nbd_socket: host.nbd_socket.clone() };
     let ending = tokio::spawn(departure.when_asked(signals, evacuation));
 
     let background = BackgroundIo {
@@ -251,7 +254,11 @@ struct Departure {
 
 impl Departure {
     /// A second signal doesn't hurry it: what is still here may be the last copy of an acknowledged write.
-    async fn when_asked(mut self, [mut terminate, mut interrupt]: [Signal; 2], evacuation: Arc<Notify>) -> anyhow::Result<()> {
+    async fn when_asked(
+        mut self,
+        [mut terminate, mut interrupt]: [Signal; 2],
+        evacuation: Arc<Notify>,
+    ) -> anyhow::Result<()> {
         let has_cluster_ended = tokio::select! {
             _ = terminate.recv() => false,
             _ = interrupt.recv() => false,

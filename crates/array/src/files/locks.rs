@@ -35,7 +35,8 @@ impl FileLock {
             fcntl(file, FcntlArg::F_OFD_GETLK(&mut found)).is_ok() && i32::from(found.l_type) != libc::F_UNLCK
         };
         if is_used(WRITING) || is_used(RESIZING) || access == Access::ReadWrite && is_used(READING) {
-            return Err(io::Error::other("a running QEMU has it locked; stop the VM or the tool that uses it"));
+            let why = "a running QEMU has it locked; stop the VM or the tool that uses it";
+            return Err(io::Error::new(io::ErrorKind::ResourceBusy, why));
         }
         Ok(FileLock { _file: file.try_clone()? })
     }

@@ -8,7 +8,7 @@
 //!
 //! Each later manifest keeps a second link in the identity's bin, so that losing it doesn't make an older one count.
 
-use super::directory::{Directory, if_present, remove_folder};
+use super::directory::{Directory, if_present, make_folder, remove_folder};
 use super::pins::bin_of;
 use crate::manifests::{ManifestName, read_file};
 use blockpool_block::VolumeId;
@@ -23,10 +23,7 @@ const SLOT: &str = "slot";
 
 /// Does nothing if the identity has ended.
 pub(super) fn prepare(directory: &Directory, volume: VolumeId) -> io::Result<()> {
-    match fs::create_dir(directory.join(first_drafts(volume))) {
-        Err(error) if matches!(error.kind(), ErrorKind::AlreadyExists | ErrorKind::NotFound) => Ok(()),
-        made => made,
-    }
+    if_present(directory.make_folder(&first_drafts(volume))).map(drop)
 }
 
 /// False if the name is taken. Either way the name is flushed.
@@ -38,8 +35,7 @@ pub(super) fn add(directory: &Directory, name: ManifestName, content: &[u8]) -> 
         _ => ".blockpool".into(),
     };
     let draft = format!("{folder}/manifest.{:016x}", rand::random::<u64>());
-    let link = || fs::hard_link(directory.join(&draft), directory.join(name.to_string()));
-    let linked = directory.write_new(&draft, content).and_then(|()| link());
+    let linked = directory.write_new(&draft, content).and_then(|()| directory.link(&draft, &name.to_string()));
     directory.sync(".")?;
     if linked.is_ok() && name.number > 0 {
         // The bin may be missing, or go just now with its identity.
@@ -80,7 +76,7 @@ pub(super) fn remove(
     if is_there()? {
         let chute = directory.join(format!("{chutes}{:016x}", rand::random::<u64>()));
         let move_to = |place| check_marker().and_then(|()| fs::rename(directory.join(&file), place));
-        let moved = fs::create_dir(&chute).and_then(|()| move_to(chute.join(&file)));
+        let moved = make_folder(&chute).and_then(|()| move_to(chute.join(&file)));
         // A delete must work on a full array too.
         let moved = moved.or_else(|error| match error.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => move_to(spare_slot(directory)?.ok_or(error)?),
@@ -105,7 +101,7 @@ pub(super) fn keep_spare_chute(directory: &Directory) -> io::Result<()> {
         return Ok(());
     }
     let chute = format!("{SPARE_CHUTE}{:016x}", rand::random::<u64>());
-    fs::create_dir(directory.join(&chute))?;
+    directory.make_folder(&chute)?;
     directory.write_new(&format!("{chute}/{SLOT}"), &[])?;
     directory.sync(&chute)?;
     directory.sync(".blockpool")

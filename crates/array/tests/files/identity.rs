@@ -1,6 +1,6 @@
 //! R19 on files: the array is known by its marker, and a volume by its identity.
 
-use blockpool_array::{Access, Array, ArrayConfig, Error, RedoLogName};
+use blockpool_array::{Access, Array, ArrayConfig, Error};
 use blockpool_block::{ClusterId, Volume, VolumeId};
 use bytes::Bytes;
 use std::fs::{self, File};
@@ -310,7 +310,7 @@ async fn a_delete_that_is_repeated_removes_a_name_that_came_as_it_was_interrupte
 async fn a_delete_that_found_nothing_leaves_what_is_made_meanwhile_for_its_maker_to_delete() {
     let folder = super::folder();
     let (array, path) = (super::host(&folder, "a", None), |name: &str| folder.path().join(name));
-    let name = RedoLogName { disk: "disk".into(), volume: VolumeId(1), id: VolumeId(2) }.to_string();
+    let name = blockpool_array::Draft { of: VolumeId(1), id: VolumeId(2) }.to_string();
     // Having found no pin, the delete looks for an earlier run's note. A pipe in its place holds the delete there.
     let (bin, note) = (path(&format!(".blockpool/bins/{}", VolumeId(2))), "nameless");
     fs::create_dir_all(&bin).unwrap();

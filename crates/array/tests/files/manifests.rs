@@ -1,24 +1,25 @@
 //! The manifests' chain: who may add to it, and what ends it.
 
 use super::{create_disk, folder, host};
-use blockpool_array::manifests::{self, DiskManifest, Manifest, ManifestName, Newest, Origin, Unreadable};
-use blockpool_array::{Array, RedoLogName};
-use blockpool_block::{DiskId, ImageId, Volume, VolumeId};
+use blockpool_array::Array;
+use blockpool_array::manifests::{self, Manifest, ManifestName, Newest, Unreadable};
+use blockpool_block::{DiskId, DiskRecord, Fingerprint, Image, ImageId, Volume, VolumeId};
 
 const FIRST: ManifestName = ManifestName { volume: VolumeId(1), number: 0 };
 
-fn manifest(volume: &Volume, write_through: bool) -> Manifest {
-    let redo_log = RedoLogName { disk: volume.name.to_string(), volume: volume.id, id: VolumeId(u64::MAX) };
-    Manifest::Disk(DiskManifest {
-        id: DiskId(u64::MAX),
-        volume: volume.clone(),
-        redo_log: Volume::new(redo_log.to_string(), redo_log.id, u64::MAX),
-        origin: Some(Origin { image: ImageId(u64::MAX), volume: volume.clone(), linked: true }),
-        origin_index: Some(blockpool_block::Fingerprint::ZERO),
-        write_through,
-        has_unfinished_switch: write_through,
-        durable_flush: false,
+fn manifest(volume: &Volume, is_indexed: bool) -> Manifest {
+    let index = is_indexed.then_some(Fingerprint::ZERO);
+    Manifest::Disk(DiskRecord {
+        id: DiskId(volume.id.0),
+        name: volume.name.clone(),
+        size_bytes: volume.size_bytes,
+        origin: Some(Image { id: ImageId(u64::MAX), volume: volume.clone(), index }),
+        home: Some(volume.clone()),
     })
+}
+
+fn framed(line: &str) -> Vec<u8> {
+    format!("{line}\n{}\n", blake3::hash(line.as_bytes())).into()
 }
 
 /// Every way of reading must agree.
@@ -83,7 +84,16 @@ fn any_flipped_bit_is_damage_and_a_newer_format_is_not() {
         flipped[bit / 8] ^= 1 << (bit % 8);
         assert!(matches!(Manifest::decode(FIRST.volume, &flipped), Err(Unreadable::Damaged(_))), "bit {bit}");
     }
-    let line = r#"{"version":2,"manifest":{"snapshot":{}}}"#;
-    let newer = format!("{line}\n{}\n", blake3::hash(line.as_bytes()));
-    assert_eq!(Manifest::decode(FIRST.volume, newer.as_bytes()), Err(Unreadable::UnknownFormat(2)));
+    let newer = framed(r#"{"version":3,"manifest":{"snapshot":{}}}"#);
+    assert_eq!(Manifest::decode(FIRST.volume, &newer), Err(Unreadable::UnknownFormat(3)));
+}
+
+#[test]
+fn of_the_first_format_an_image_is_read_and_a_disk_needs_the_upgrade() {
+    let image =
+        r#"{"version":1,"manifest":{"image":{"id":7,"volume":{"name":"gold","id":1,"size_bytes":512},"index":null}}}"#;
+    let expected = Manifest::Image(Image::new(ImageId(7), Volume::new("gold", FIRST.volume, 512)));
+    assert_eq!(Manifest::decode(FIRST.volume, &framed(image)), Ok(expected));
+    let disk = framed(r#"{"version":1,"manifest":{"disk":{"id":5}}}"#);
+    assert_eq!(Manifest::decode(FIRST.volume, &disk), Err(Unreadable::NotUpgraded(serde_json::json!({"id": 5}))));
 }

@@ -2,17 +2,16 @@
 
 use super::adopt::Companions;
 use super::disk_names::Heir;
-use super::folders::open_closed;
+use super::folders::{compare_home, open_closed};
 use super::limits::{check_name, check_size};
 use super::upgrade::ensure_old_daemons_have_ended;
 use super::volumes::open_afresh;
 use super::{Content, Indexing, NameReuse, Operator, image_names};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_array::manifests::Manifest;
 use blockpool_array::{Access, FileLock, identity_link};
 use blockpool_block::{DiskRecord, Fingerprint, Image, Volume};
 use blockpool_cluster::etcd::{Claim, Claimed, Fate};
-use blockpool_disk::Tenure;
 use blockpool_store::Position;
 use std::fs::{File, Metadata};
 use std::io::{Seek, SeekFrom};
@@ -41,7 +40,7 @@ impl Operator {
             file.read_exact_at(&mut bytes, offset).map(|()| bytes).with_context(|| format!("can't read {shown}"))
         };
         let next_data = async |offset| Ok(blockpool_array::next_data(&file, offset..size_bytes));
-        content.check(&shown, size_bytes, next_data, read).await?;
+        self.check_content(content, &shown, size_bytes, next_data, read).await?;
         self.ensure_is_whole(&file).await?;
         let source = self.drained_disk_in(&file, size_bytes).await?;
         let command = format!("image import NAME {}{}", std::path::absolute(path)?.display(), content.option());
@@ -91,13 +90,16 @@ impl Operator {
         let Some(DiskRecord { id, name, .. }) = disks.iter().find(|disk| disk.home.as_ref().is_some_and(is_it)) else {
             return Ok(None);
         };
-        match self.heads_of(*id).await?.current().filter(|head| head.tenure == Tenure::Closed) {
-            Some(head) if open_closed(&self.array, *id, head).await?.is_written_back() => Ok(Some(head.base)),
-            _ => bail!(
-                "this is the volume of disk {name}, and may lack its last writes; stop its VM, and run `blockpool drain \
-                 {name}`"
-            ),
-        }
+        let compare = async {
+            let head = self.heads_of(*id).await?.current().context("its folder is lost or old")?.clone();
+            compare_home(&self.array, &open_closed(&self.array, *id, &head).await?).await.map(|()| Some(head.base))
+        };
+        compare.await.map_err(|why| {
+            anyhow!(
+                "this is the volume of disk {name}, and may lack its last writes ({why:#}); stop its VM, and run \
+                 `blockpool drain {name}`"
+            )
+        })
     }
 
     /// Nothing may write to the volume ever again.

@@ -21,6 +21,8 @@ use std::path::Path;
 /// An identity that has a manifest, a folder or a volume, and no name in etcd.
 pub(super) struct LeftOut {
     pub identity: VolumeId,
+    /// A layered disk's is only in its manifest, and so is an image's.
+    pub name: Option<String>,
     manifest: Option<Newest>,
     /// If it has a folder, and is not deleted.
     head: Option<Head>,
@@ -48,8 +50,8 @@ impl LeftOut {
 /// Its name if that is known, and where the operator finds it.
 impl fmt::Display for LeftOut {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        if let Some(Ok(manifest)) = self.content() {
-            write!(formatter, "{} in ", manifest.name())?;
+        if let Some(name) = &self.name {
+            write!(formatter, "{name} at ")?;
         }
         match (&self.head, &self.manifest) {
             (Some(_), _) => write!(formatter, "{DISKS_FOLDER}/{}", self.identity),
@@ -77,7 +79,9 @@ impl Operator {
         for identity in identities.into_iter().filter(|identity| !in_use.contains_key(identity)) {
             let head = if disks.contains(&identity) { self.heads_of(DiskId(identity.0)).await?.on_array } else { None };
             if head.as_ref().is_none_or(|head| head.tenure != Tenure::Deleted) {
-                found.push(LeftOut { identity, manifest: self.manifest(manifests.get(&identity)).await, head });
+                let manifest = self.manifest(manifests.get(&identity)).await;
+                let nameless = LeftOut { identity, name: None, manifest, head };
+                found.push(LeftOut { name: self.name_of(&nameless).await, ..nameless });
             }
         }
         Ok(found)
@@ -104,7 +108,7 @@ impl Operator {
         }
     }
 
-    pub(super) async fn name_of(&self, left_out: &LeftOut) -> Option<String> {
+    async fn name_of(&self, left_out: &LeftOut) -> Option<String> {
         match left_out.content() {
             Some(Ok(manifest)) => Some(manifest.name().into()),
             Some(Err(Unreadable::NotUpgraded(disk))) => disk["volume"]["name"].as_str().map(Into::into),

@@ -8,10 +8,11 @@ use super::folders::{compare_home, copy_to_volume, open_closed};
 use super::last_head::{Heads, heir_of};
 use super::{Operator, notice};
 use anyhow::{Context, Result, bail, ensure};
-use blockpool_array::{Draft, Mishap};
+use blockpool_array::{Draft, Mishap, identity_link};
 use blockpool_block::{DiskRecord, Volume, VolumeId};
 use blockpool_cluster::etcd::{Claim, Fate, Name, Named, Stage};
 use blockpool_disk::{Head, Tenure};
+use std::path::Path;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
@@ -51,7 +52,7 @@ impl Operator {
                         self.keep_heir(disk, heir_of(&last)).await?,
                         "another command is removing disk {name}; if it was interrupted, run `blockpool disk delete {name}`"
                     );
-                    self.remove_ended_disk(&found, disk, Some(last), &[]).await?.is_some()
+                    self.remove_ended_disk(&found, disk, Some(last)).await?.is_some()
                 }
             };
             if is_done {
@@ -110,6 +111,10 @@ impl Operator {
             self.array.add_name(home).await?;
         }
         match self.array.mishap(home).await? {
+            Some(mishap @ Mishap::Displaced) => bail!(
+                "can't release disk {home}: {mishap}; put its volume back, which is also {} on the array",
+                identity_link(Path::new(""), home.id).display()
+            ),
             Some(mishap) => bail!("can't release disk {home}: {mishap}; put its volume back, or delete the disk"),
             None => Ok(()),
         }
@@ -167,7 +172,7 @@ impl Operator {
         if heads.current() != Some(read) {
             return Ok(false);
         }
-        let heir = heir?;
+        let heir = heir.context("it stays a disk")?;
         self.end_disk(disk.id, &heads, Some(heir)).await?;
         let names_it = |heads: Heads| heads.newest().is_some_and(|last| heir_of(last) == heir);
         self.heads_of(disk.id).await.map(names_it)

@@ -5,6 +5,7 @@ use super::transmission::{Pause, Shared, Transmission};
 use crate::access::Transport;
 use crate::array_watch::Probe;
 use crate::clock;
+use crate::home_locks::HomeLock;
 use crate::opened::Opened;
 use blockpool_block::{DiskId, VolumeName};
 use blockpool_cluster::socket::{Buffers, Interest, Socket};
@@ -31,6 +32,7 @@ pub struct Connection {
     pub disk: Option<DiskId>,
     /// One for each part of the array that its requests may go to.
     pub probes: Vec<Probe>,
+    _home_lock: Option<HomeLock>,
     via: Transport,
     pub transmission: Transmission,
     /// Gone once the client has hung up. What it sent before that may still end in a proper goodbye.
@@ -56,6 +58,7 @@ impl Connection {
             export: opened.name.clone(),
             disk,
             probes: opened.volumes.iter().cloned().map(Probe::Volume).chain(disk.map(Probe::Folder)).collect(),
+            _home_lock: opened.home_lock.clone(),
             via: opened.via,
             transmission,
             socket,

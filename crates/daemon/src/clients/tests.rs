@@ -36,7 +36,8 @@ impl Bench {
         ours.set_nonblocking(true).unwrap();
         let export = disk::Export { disk: DiskId(disk), head: first_head(), token: access.token() };
         let (export, volumes) = (Export::Disk(Box::new(export)), Vec::new());
-        let export = Opened { name: "vm".into(), export, volumes, access, via, _opening: Default::default() };
+        let export =
+            Opened { name: "vm".into(), export, volumes, access, via, home_lock: None, _opening: Default::default() };
         let info = ExportInfo { size_bytes: DISK_BYTES, read_only: false, multi_conn: true };
         let client = Negotiated { export, info, style: ReplyStyle::Simple };
         self.clients.add(ours.into(), client, &mut self.buffers).unwrap();

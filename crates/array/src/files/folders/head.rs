@@ -2,7 +2,7 @@
 //!
 //! The head is never opened or created in place. An NFS client lets either succeed for a name that is gone.
 
-use super::super::directory::{if_present, remove_folder};
+use super::super::directory::{if_present, make_folder, remove_folder};
 use super::names::{HEAD, Place, is_valid};
 use blockpool_block::HeadName;
 use std::fs::{self, File};
@@ -22,7 +22,7 @@ pub(super) fn create(draft: &Place, name: &str) -> io::Result<()> {
     // XFS keeps a small folder inside its inode. Growing out of that takes room, which a rename must not need.
     let files =
         [attempt.entry(name)?, attempt.inside(&format!(".{:_<254}", 1)), attempt.inside(&format!(".{:_<254}", 2))];
-    let placed = draft.if_there(|_| fs::create_dir(attempt.path())).and_then(|()| {
+    let placed = draft.if_there(|_| make_folder(attempt.path())).and_then(|()| {
         files.iter().try_for_each(|file| File::create_new(file.path()).map(drop))?;
         attempt.sync()?;
         fs::rename(attempt.path(), heads.path())
