@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use blockpool::commands::{CloneSource, Companions, Content, Operator};
+use blockpool::commands::{CloneSource, Companions, Content, Layout, Operator};
 use blockpool_config::Config;
 use blockpool_array::ArrayConfig;
 use blockpool_block::{BlockRange, DiskId};
@@ -124,7 +124,7 @@ impl Volumes {
             Admin::Nobody => clones
                 .iter()
                 .try_for_each(|(disk, image)| self.runtime.block_on(self.array.clone_volume(disk, image)))?,
-            Admin::Library(operator) => self.runtime.block_on(operator.clone_disks(&clones, CloneSource::Trusted))?,
+            Admin::Library(operator) => self.runtime.block_on(operator.clone_disks(&clones, Layout::Layered, CloneSource::Trusted))?,
             Admin::Commands(lab) => clone_by_command(lab, &clones)?,
         }
         Ok(())
