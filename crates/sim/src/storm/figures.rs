@@ -2,8 +2,8 @@
 
 use super::desktop::Tally;
 use super::purposes::Purpose;
-use super::site::Counts;
 use crate::queue::{MICROSECOND, Nanos, SECOND};
+use crate::site::Counts;
 use blockpool_block::Map;
 use blockpool_workload::plan::Group;
 use blockpool_workload::trace::Kind;
@@ -190,24 +190,23 @@ pub const TABLES: [(&str, &[Column]); 4] = [
             part("again", |seen| seen.ops(Purpose::Again)),
             part("index", |seen| seen.ops(Purpose::Index)),
             part("trace", |seen| seen.ops(Purpose::Trace)),
-            part("own volume", |seen| seen.ops(Purpose::OwnVolume)),
+            part("own", |seen| seen.ops(Purpose::Own)),
             part("merge", |seen| seen.ops(Purpose::Merge)),
-            part("ring, guest", |seen| seen.ops(Purpose::RingForGuest)),
-            part("ring, apply", |seen| seen.ops(Purpose::RingToApply)),
-            part("takeover", |seen| seen.ops(Purpose::Takeover)),
+            part("upkeep", |seen| seen.ops(Purpose::Upkeep)),
+            part("read-back", |seen| seen.ops(Purpose::ReadBack)),
             part("map read", |seen| seen.ops(Purpose::MapRead)),
+            part("look", |seen| seen.ops(Purpose::Look)),
         ],
     ),
     (
         "What the array's write ops were for",
         &[
-            write_part("direct", |seen| seen.ops(Purpose::Direct)),
-            write_part("ring", |seen| seen.ops(Purpose::Ring)),
-            write_part("apply", |seen| seen.ops(Purpose::Apply)),
-            write_part("note", |seen| seen.ops(Purpose::Note)),
+            write_part("batch", |seen| seen.ops(Purpose::Batch)),
             write_part("map write", |seen| seen.ops(Purpose::MapWrite)),
+            write_part("cleaning", |seen| seen.ops(Purpose::Cleaning)),
+            write_part("write-back", |seen| seen.ops(Purpose::WriteBack)),
             write_part("flush, other", |seen| {
-                let writes = [Purpose::Direct, Purpose::Ring, Purpose::Apply, Purpose::Note, Purpose::MapWrite];
+                let writes = [Purpose::Batch, Purpose::MapWrite, Purpose::Cleaning, Purpose::WriteBack];
                 seen.counts.array.write_ops as f64 - writes.map(|purpose| seen.ops(purpose)).iter().sum::<f64>()
             }),
         ],

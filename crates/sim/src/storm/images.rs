@@ -1,7 +1,7 @@
 //! The lab's images, with real indexes and borrowed boot traces.
 
-use super::blocks;
-use super::volumes::{Base, Role, Volumes};
+use crate::site::blocks;
+use crate::site::volumes::{Base, Role, Volumes};
 use blockpool_block::{BLOCK_BYTES, BOOT_TRACE_BYTES, Block, Image, ImageId, Map, Set, Volume};
 use blockpool_pool::boot_trace::{self, Boot, Header, Places, SLOTS, slot_start};
 use blockpool_pool::index::{self, Builder, ENTRIES, Layout, Node, PAGE_BYTES};

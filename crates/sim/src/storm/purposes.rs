@@ -3,12 +3,10 @@
 //! Purposes are judged from outside the hosts, by what guests were waiting for when the read was sent. That keeps the
 //! counts comparable between designs. It can't tell a guess from a read along a boot trace: both are read-ahead.
 
-use super::blocks;
 use super::desktop::{Desktop, Flight};
-use super::hardware::OP_BLOCKS;
-use crate::redo_format::{Header, Region};
-use blockpool_block::{Block, BlockAddr, BlockRange, Map, Set};
-use blockpool_log::redo::BlockMap;
+use crate::site::array::Work;
+use crate::site::hardware::OP_BLOCKS;
+use blockpool_block::{BlockAddr, BlockRange, FolderOp, Map, Set};
 use blockpool_workload::content::{Image, Pattern};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -23,27 +21,24 @@ pub enum Purpose {
     Index,
     /// Of a saved boot trace itself.
     Trace,
-    /// Of a disk's own volume, for a guest's read or around it.
-    OwnVolume,
-    /// Of any volume, for the rest of a block that a guest writes in part.
+    /// Of a disk's segments or home volume, while its guest waits for a read.
+    Own,
+    /// For the rest of a block that a guest writes in part.
     Merge,
-    /// Of a redo log, for a guest's read.
-    RingForGuest,
-    /// Of a redo log, to apply it to the disk's volume.
-    RingToApply,
-    /// Of a redo log, to open a disk or take it over.
-    Takeover,
-    /// Of the slots that hold a block map, for the same.
+    /// Of a disk's segments or home volume, while its guest waits for nothing there.
+    Upkeep,
+    /// Of what has just been written (D2), or of headers to open a disk.
+    ReadBack,
     MapRead,
+    /// Heads, listings, lengths and the array's room.
+    Look,
 
-    /// A write to a disk's volume of blocks that have never been in its ring (R24).
-    Direct,
-    Ring,
-    /// A write to a disk's volume of blocks from its ring.
-    Apply,
-    Note,
-    /// A write to the slots that hold a block map.
+    /// A write to a segment: a batch, or a checkpoint's header.
+    Batch,
+    /// A write of a map's layer, or of a header's copy.
     MapWrite,
+    Cleaning,
+    WriteBack,
 }
 
 /// Sets of images' blocks, by the image and its window of 64 KiB.
@@ -82,8 +77,6 @@ pub struct Purposes {
     /// One for each op of read-ahead.
     ahead: Vec<(Image, BlockRange)>,
     perfect: PerfectCache,
-    /// By desktop, the blocks that a batch has taken through the ring.
-    logged: Map<usize, BlockMap>,
 }
 
 /// Never forgets, knows all content by its hash, and fills the window of 64 KiB around each miss with one op.
@@ -98,7 +91,7 @@ struct PerfectCache {
 impl Purposes {
     /// All hosts have lost their memory.
     pub fn forget<'a>(&mut self, desktops: impl Iterator<Item = &'a Desktop>) {
-        *self = Purposes { logged: std::mem::take(&mut self.logged), ..Purposes::default() };
+        *self = Purposes::default();
         let windows = |desktop: &Desktop| desktop.ledger().written_blocks().map(|addr| addr / OP_BLOCKS).collect();
         self.perfect.lost = desktops.map(windows).enumerate().collect();
     }
@@ -140,46 +133,27 @@ impl Purposes {
     }
 
     pub fn note_volume_read(&mut self, desktop: &Desktop, range: BlockRange) {
-        let waiting = desktop.in_flight().iter().filter(|flight| needs_any(flight, &range));
-        let is_merge = waiting.map(Flight::is_write).min() == Some(true);
-        self.count(if is_merge { Purpose::Merge } else { Purpose::OwnVolume }, range);
+        self.count(purpose_for(desktop.in_flight().iter().filter(|flight| needs_any(flight, &range))), range);
     }
 
-    /// Of a disk that is open. `found` is what the ring holds there.
-    pub fn note_ring_read(&mut self, desktop: &Desktop, range: BlockRange, found: &[Block]) {
-        let is_found = |addr| {
-            desktop.ledger().is_written(addr) && found.iter().any(|block| desktop.may_hold(addr, block, |_, _| false))
+    /// `desktop` is the folder's.
+    pub fn note_folder_op(&mut self, desktop: Option<&Desktop>, op: &FolderOp) {
+        let purpose = match (op, desktop) {
+            (FolderOp::Write { file, .. }, _) if file.ends_with(".log") => Purpose::Batch,
+            (FolderOp::Write { file, .. }, _) if file.ends_with(".data") => Purpose::Cleaning,
+            (FolderOp::Write { .. }, _) => Purpose::MapWrite,
+            (FolderOp::ReadBack { .. }, _) => Purpose::ReadBack,
+            (FolderOp::Read { file, .. }, _) if file.contains(".map") => Purpose::MapRead,
+            (FolderOp::Read { .. }, Some(desktop)) => {
+                let is_written = |addr| desktop.ledger().is_written(addr);
+                purpose_for(
+                    desktop.in_flight().iter().filter(|flight| flight.needs().into_iter().flatten().any(is_written)),
+                )
+            }
+            _ if op.only_looks() => Purpose::Look,
+            _ => return,
         };
-        let waiting = desktop.in_flight().iter().filter(|flight| flight.needs().into_iter().flatten().any(is_found));
-        let purpose = match waiting.map(Flight::is_write).min() {
-            Some(false) => Purpose::RingForGuest,
-            Some(true) => Purpose::Merge,
-            None => Purpose::RingToApply,
-        };
-        self.count(purpose, range);
-    }
-
-    /// A write that applies the ring begins with a block from there, whatever gaps it fills.
-    pub fn note_volume_write(&mut self, desktop: usize, range: BlockRange) {
-        let is_logged = self.logged.get(&desktop).is_some_and(|logged| logged.contains(range.start));
-        self.count(if is_logged { Purpose::Apply } else { Purpose::Direct }, range);
-    }
-
-    pub fn note_redo_log_write(&mut self, desktop: usize, region: Region, start: BlockAddr, blocks: &[Block]) {
-        let range = start..start + blocks.len() as u64;
-        match region {
-            Region::Notes(_) => return self.count(Purpose::Note, range),
-            Region::MapSlots(_) => return self.count(Purpose::MapWrite, range),
-            Region::Ring(_) => {}
-        }
-        // In the ring, only a header is not made of patterns.
-        let headers = blocks.iter().filter(|block| blocks::patterns(block).is_none()).filter_map(Header::parse);
-        let logged = self.logged.entry(desktop).or_default();
-        headers
-            .flat_map(|header| header.entries)
-            .filter(|it| !it.is_in_place())
-            .for_each(|it| logged.insert(it.range()));
-        self.count(Purpose::Ring, range);
+        *self.ops.entry(purpose).or_default() += Work::on_folder(op).ops();
     }
 
     pub fn count(&mut self, purpose: Purpose, range: BlockRange) {
@@ -193,6 +167,15 @@ impl Purposes {
             self.count(if is_used { Purpose::AheadUsed } else { Purpose::AheadUnused }, op);
         }
         (std::mem::take(&mut self.ops), std::mem::take(&mut self.perfect.ops))
+    }
+}
+
+/// Of a read of a disk's own blocks.
+fn purpose_for<'a>(waiting: impl Iterator<Item = &'a Flight>) -> Purpose {
+    match waiting.map(Flight::is_write).min() {
+        Some(false) => Purpose::Own,
+        Some(true) => Purpose::Merge,
+        None => Purpose::Upkeep,
     }
 }
 

@@ -1,13 +1,13 @@
 //! These run with real blocks, on loads that are small enough for that.
 
-use super::blocks::block;
 use super::desktop::{Desktop, Next};
 use super::figures::{Figures, TABLES, columns};
 use super::play::Run;
 use super::rows::{self, Plan, Row};
 use super::scoreboard::Scoreboard;
+use crate::site::blocks::block;
 use blockpool_block::{Block, DiskId, Volume, VolumeId};
-use blockpool_log::{Reply, Request, redo};
+use blockpool_disk::{Reply, Request, redo};
 use blockpool_workload::content::{IMAGE_BYTES, Image};
 use blockpool_workload::load::FREE_START;
 use blockpool_workload::script::{Script, Step};

@@ -1,5 +1,6 @@
-//! What the array holds. It never fails and never loses a write: the trials in `trial` are for that.
+//! The volumes on the array. They never fail and never lose a write: the trials are for that.
 
+use super::blocks::Packed;
 use blockpool_block::{
     ArrayError, ArrayOp, ArrayReply, ArrayResult, Block, BlockAddr, BlockRange, Map, SessionId, Set, Volume, VolumeId,
 };
@@ -14,14 +15,13 @@ pub enum Role {
     Index,
     Trace,
     Disk { desktop: usize },
-    RedoLog { desktop: usize },
 }
 
 struct Stored {
     role: Role,
     /// None for zeros.
     base: Option<Base>,
-    written: Map<BlockAddr, Block>,
+    written: Map<BlockAddr, Packed>,
 }
 
 #[derive(Default)]
@@ -50,11 +50,11 @@ impl Volumes {
     pub fn read(&self, volume: &Volume, range: BlockRange) -> Vec<Block> {
         let Stored { base, written, .. } = &self.stored[&volume.id];
         let unwritten = |addr| base.as_ref().map_or(Block::ZERO, |base| base(addr));
-        range.map(|addr| written.get(&addr).cloned().unwrap_or_else(|| unwritten(addr))).collect()
+        range.map(|addr| written.get(&addr).map_or_else(|| unwritten(addr), Packed::unpack)).collect()
     }
 
     pub fn write(&mut self, volume: &Volume, start: BlockAddr, blocks: impl IntoIterator<Item = Block>) {
-        self.stored_mut(volume).written.extend((start..).zip(blocks));
+        self.stored_mut(volume).written.extend((start..).zip(blocks.into_iter().map(Packed::new)));
     }
 
     pub fn written_addresses(&self, volume: &Volume) -> impl Iterator<Item = BlockAddr> {
@@ -73,7 +73,7 @@ impl Volumes {
             ArrayOp::SaveTrace { image, start, blocks } => self.write(&Volume::boot_trace(image), start, blocks),
             ArrayOp::Discard { volume, range, .. } => match self.stored_mut(&volume) {
                 Stored { base: None, written, .. } => written.retain(|addr, _| !range.contains(addr)),
-                Stored { written, .. } => written.extend(range.map(|addr| (addr, Block::ZERO))),
+                Stored { written, .. } => written.extend(range.map(|addr| (addr, Packed::new(Block::ZERO)))),
             },
             ArrayOp::OpenSession => {
                 self.sessions_opened += 1;

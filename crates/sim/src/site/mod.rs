@@ -3,27 +3,36 @@
 //! A host gets each input as soon as it arrives, but with its clock set to when its driver would be free to take it.
 //! Its outputs leave that much later. That gives the same times as a queue would, without an event for each wait.
 
-use super::array::{Array, Limits, Work};
-use super::hardware::{Cost, Direction, ETCD_TIME, Hardware, LEASE_TIME, Links, Network, SOCKET_TIME, Stream, Thread};
-use super::volumes::Volumes;
-use crate::cluster::{Etcd, Membership, machine_of};
+pub mod array;
+pub mod blocks;
+pub mod folders;
+pub mod hardware;
+pub mod volumes;
+
 use crate::queue::{MICROSECOND, MILLISECOND, Nanos, Queue, SECOND};
+use array::{Array, Limits, Op, Work};
 use blockpool_block::{
-    ArrayOp, ArrayReply, BLOCK_BYTES, Block, BlockAddr, BlockRange, CELL_HOSTS, Cell, CellMembers, HostId, Incarnation,
-    Member, Random, Time, Volume, mix,
+    ArrayOp, ArrayReply, Attachment, AttachmentChange, BLOCK_BYTES, CELL_HOSTS, Cell, CellMembers, DiskId, FolderOp,
+    FolderReply, HostId, Incarnation, Map, Member, Random, Time, Token, mix,
 };
-use blockpool_host::{Config, Host, Input, Message, Output, Status};
-use blockpool_log::{EtcdOp, Reply, Request, RequestId};
+use blockpool_disk::{
+    Command, CommandError, ConnectionId, EtcdOp, EtcdReply, Head, Outcome, Reply, Request, RequestId, Witness,
+};
+use blockpool_host::{Config, Export, Host, Input, Message, Output, Status};
+use blockpool_store::{Codec, Settings};
+use folders::{Folders, Offline};
+use hardware::{Cost, Direction, ETCD_TIME, Hardware, LEASE_TIME, Links, Network, SOCKET_TIME, Stream, Thread};
 use std::collections::VecDeque;
 use std::time::Duration;
+use volumes::Volumes;
 
-const RACKS: usize = 6;
 /// Hosts start within this time of each other, so that their timers don't ring together.
 const START_SPREAD: Nanos = 100 * MILLISECOND;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Setup {
     pub hosts: usize,
+    pub racks: usize,
     pub memory_bytes: usize,
     pub array: Limits,
     pub hardware: Hardware,
@@ -40,23 +49,13 @@ pub enum Notice<A> {
         id: RequestId,
         reply: Reply,
     },
-    /// A host has answered the attach with this tag, and this is whether it has been made.
-    Attached {
+    /// A command has ended, under this head.
+    Finished {
         tag: u64,
-        is_done: bool,
+        result: Box<Result<Head, CommandError>>,
     },
-    /// A host has just asked the array for this.
-    ArrayRead {
-        volume: Volume,
-        range: BlockRange,
-    },
-    /// A host has just sent the array this write.
-    ArrayWrite {
-        volume: Volume,
-        start: BlockAddr,
-        blocks: Vec<Block>,
-    },
-    Drained,
+    /// A host has just sent this to the array.
+    ArrayAsked(Op),
     /// No load of the model gives a host a reason to do this.
     Unexpected(String),
 }
@@ -88,7 +87,7 @@ struct Transfer<A> {
 struct ArrayCall {
     from: Incarnation,
     tag: u64,
-    op: ArrayOp,
+    op: Op,
 }
 
 /// As in the daemon, two hosts have a connection for each lane, and the bulk lane has a thread of its own.
@@ -115,8 +114,10 @@ struct Process {
     id: Incarnation,
     host: Host,
     timer: Timer,
-    /// The host's own counts of changed peers and homes, as far as the site's counts include them.
-    counted: (u64, u64),
+    /// As it was last told.
+    members: Vec<Member>,
+    /// The host's own count of changed homes, as far as the site's counts include it.
+    counted: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -143,18 +144,38 @@ struct Server {
     from_array: Stream,
     /// Added to all that it sends to other hosts or gets from them.
     lag: Nanos,
+    /// etcd doesn't list it before then.
+    lapsed_until: Nanos,
+    traffic: Traffic,
+}
+
+/// What one host has done, in all its runs.
+#[derive(Clone, Copy, Default)]
+pub struct Traffic {
+    pub pool_messages: u64,
+    pub log_messages: u64,
+    pub etcd_ops: u64,
+    pub array_ops: u64,
+    pub peers_replaced: u64,
+    pub member_changes: u64,
+    pub most_members: u64,
+}
+
+pub fn machine_of(host: Incarnation) -> usize {
+    host.host.0 as usize
 }
 
 pub struct Site<A> {
     pub volumes: Volumes,
-    pub etcd: Etcd,
+    pub folders: Folders,
+    etcd: Map<DiskId, Witness>,
     setup: Setup,
     now: Nanos,
+    published_at: Option<Nanos>,
     servers: Vec<Server>,
     network: Network,
     links: Option<Links>,
     array: Array,
-    members: Membership,
     random: Random,
     counts: Counts,
     events: Queue<Event<A>>,
@@ -165,7 +186,7 @@ impl<A> Site<A> {
     /// No host runs yet.
     pub fn new(setup: Setup) -> Site<A> {
         let mut machines = Random::new(mix(!setup.seed));
-        let array = Array::new(setup.array, setup.hardware.array_machine(&mut machines));
+        let array = Array::new(setup.array, setup.hardware.array_machine(&mut machines), setup.seed);
         let machine_count = setup.hosts.div_ceil(setup.hardware.hosts_per_machine);
         let machines: Vec<Thread> = (0..machine_count).map(|_| setup.hardware.host_machine(&mut machines)).collect();
         let server = |machine: &Thread| Server {
@@ -178,18 +199,21 @@ impl<A> Site<A> {
             to_array: Stream::default(),
             from_array: Stream::default(),
             lag: 0,
+            lapsed_until: 0,
+            traffic: Traffic::default(),
         };
         let mut random = Random::new(mix(setup.seed ^ mix(setup.shuffle)));
         Site {
             volumes: Volumes::default(),
-            etcd: Etcd::default(),
+            folders: Folders::default(),
+            etcd: Map::default(),
             setup,
             now: 0,
+            published_at: None,
             servers: machines.iter().cycle().take(setup.hosts).map(server).collect(),
             network: Network::new(&setup.hardware, random.next_u64()),
             links: setup.hardware.link_bytes.map(|rate| Links::new(machine_count, rate)),
             array,
-            members: Membership::default(),
             random,
             counts: Counts::default(),
             events: Queue::new(),
@@ -220,9 +244,15 @@ impl<A> Site<A> {
 
     /// Starts all hosts that don't run.
     pub fn start_hosts(&mut self) {
-        for host in (0..self.servers.len()).filter(|host| self.servers[*host].process.is_none()) {
-            self.events.push(self.now + self.random.below(START_SPREAD), Event::Start { host });
+        for host in 0..self.servers.len() {
+            if self.servers[host].process.is_none() {
+                self.start_host(host);
+            }
         }
+    }
+
+    pub fn start_host(&mut self, host: usize) {
+        self.events.push(self.now + self.random.below(START_SPREAD), Event::Start { host });
         self.events.push(self.now + START_SPREAD, Event::PublishMembers);
     }
 
@@ -238,6 +268,52 @@ impl<A> Site<A> {
 
     pub fn slow_down(&mut self, host: usize, lag: Nanos) {
         self.servers[host].lag = lag;
+    }
+
+    /// etcd drops a host that is alive, for this long.
+    pub fn lapse(&mut self, host: usize, span: Nanos) {
+        self.servers[host].lapsed_until = self.now + span;
+        self.events.push(self.now, Event::PublishMembers);
+        self.events.push(self.now + span, Event::PublishMembers);
+    }
+
+    pub fn offline(&self) -> Offline<'_> {
+        Offline(&self.folders, &self.volumes)
+    }
+
+    pub fn status(&self, host: usize) -> Option<Status> {
+        Some(self.servers[host].process.as_ref()?.host.status())
+    }
+
+    pub fn traffic(&self, host: usize) -> Traffic {
+        self.servers[host].traffic
+    }
+
+    pub fn hosts_talked_to(&self, host: usize) -> usize {
+        let has_sent = |from: usize, to: usize| self.servers[from].streams[to].iter().any(Stream::was_used);
+        (0..self.servers.len()).filter(|other| has_sent(host, *other) || has_sent(*other, host)).count()
+    }
+
+    /// The wanted host, or another while that is down.
+    pub fn live_host(&self, wanted: usize, seed: u64) -> Incarnation {
+        let others = (0..).map(|attempt| (mix(mix(seed) ^ attempt) % self.setup.hosts as u64) as usize);
+        [wanted].into_iter().chain(others).find_map(|host| self.incarnation(host)).expect("the search is endless")
+    }
+
+    pub fn command(&mut self, to: Incarnation, tag: u64, disk: DiskId, command: Command) {
+        self.tell(to, Input::Command { tag, disk, command: Box::new(command) });
+    }
+
+    /// The number of the connection that is to follow is also the token, and the command's tag.
+    pub fn attach(&mut self, to: Incarnation, disk: DiskId, connection: ConnectionId) {
+        let attachment = Attachment { token: Token(connection.0), host: to.host, name: None, multi_conn: false };
+        let (change, seen) = (AttachmentChange::Attach(attachment), self.folders.head(disk).attachments_since);
+        self.command(to, connection.0, disk, Command::ChangeAttachments { change, seen });
+    }
+
+    pub fn connect(&mut self, to: Incarnation, disk: DiskId, connection: ConnectionId, head: Head) {
+        let export = blockpool_disk::Export { disk, head, token: Some(Token(connection.0)) };
+        self.tell(to, Input::Connect { connection, export: Export::Disk(Box::new(export)) });
     }
 
     /// Gives a host an input from a client or an operator. The reply bears all of the socket's delay.
@@ -264,10 +340,8 @@ impl<A> Site<A> {
 
     fn count_changes(&mut self, host: usize) {
         let Some(process) = &mut self.servers[host].process else { return };
-        let Status { log, pool, .. } = process.host.status();
-        let (peers, homes) = std::mem::replace(&mut process.counted, (log.peers_replaced, pool.homes_passed_by));
-        self.counts.peers_replaced += log.peers_replaced - peers;
-        self.counts.homes_passed_by += pool.homes_passed_by - homes;
+        let homes = process.host.status().pool.homes_passed_by;
+        self.counts.homes_passed_by += homes - std::mem::replace(&mut process.counted, homes);
     }
 
     /// Runs until there is something to see. An alarm must be set, or this may never return.
@@ -300,12 +374,23 @@ impl<A> Site<A> {
                 }
                 Event::AtArray(call) => self.serve(call),
                 Event::AtEtcd { from, tag, op } => {
-                    let input = Input::Etcd { tag, reply: self.etcd.apply(op, &self.members) };
+                    let input = Input::Etcd { tag, reply: self.ask_etcd(from, op) };
                     let at = self.now + ETCD_TIME + self.network.one_way();
                     self.events.push(at, Event::Input { to: from, input, cost: Cost::EVENT.of(0) });
                 }
             }
         }
+    }
+
+    fn ask_etcd(&mut self, from: Incarnation, op: EtcdOp) -> EtcdReply {
+        self.servers[machine_of(from)].traffic.etcd_ops += 1;
+        let (EtcdOp::Read { disk } | EtcdOp::Raise { disk, .. }) = op;
+        if let EtcdOp::Raise { entry, .. } = op
+            && self.etcd.get(&disk).is_none_or(|stored| entry.replaces(stored))
+        {
+            self.etcd.insert(disk, *entry);
+        }
+        EtcdReply::Entry(self.etcd.get(&disk).cloned().map(Box::new))
     }
 
     fn start(&mut self, host: usize) {
@@ -320,27 +405,39 @@ impl<A> Site<A> {
             sharing: true,
             seed: self.random.next_u64(),
             time_of_day: Duration::from_nanos(self.now + 100 * SECOND),
-            redo_interval: blockpool_log::USUAL_REDO_INTERVAL,
+            log_interval: blockpool_disk::USUAL_LOG_INTERVAL,
+            // The lab's content doesn't compress, and the patterns that stand for it here would.
+            store: Settings { codec: Codec::Raw, ..Settings::default() },
         };
         let host = Host::new(config, Time { nanos: self.now });
-        server.process = Some(Process { id, host, timer: Timer::UNSET, counted: (0, 0) });
+        server.process = Some(Process { id, host, timer: Timer::UNSET, members: Vec::new(), counted: 0 });
         self.deliver(id, Input::Timeout, 0);
     }
 
     fn publish_members(&mut self) {
+        if self.published_at.replace(self.now) == Some(self.now) {
+            return;
+        }
         let memory_bytes = self.setup.memory_bytes as u64;
         let member = |id| Member {
             id,
-            domain: (machine_of(id) % RACKS).to_string(),
+            domain: (machine_of(id) % self.setup.racks).to_string(),
             memory_bytes,
             leaving: false,
             unshared: false,
         };
-        let all: Vec<Member> = (0..self.servers.len()).filter_map(|host| self.incarnation(host)).map(member).collect();
-        self.members = Membership::listing(all.iter().cloned());
-        for to in all.iter().map(|member| member.id) {
-            let cell = Cell::of(to.host, Cell::splits_for(all.len(), CELL_HOSTS));
-            let list = all.iter().filter(|member| cell.contains(member.id.host)).cloned().collect();
+        let running: Vec<Incarnation> = (0..self.servers.len()).filter_map(|host| self.incarnation(host)).collect();
+        let listed = running.iter().copied().filter(|id| self.servers[machine_of(*id)].lapsed_until <= self.now);
+        let all: Vec<Member> = listed.map(member).collect();
+        for to in running {
+            let cell = Cell::of(to.host, Cell::splits_for(self.setup.hosts, CELL_HOSTS));
+            let list: Vec<Member> = all.iter().filter(|member| cell.contains(member.id.host)).cloned().collect();
+            let Server { process: Some(process), traffic, .. } = &mut self.servers[machine_of(to)] else { continue };
+            if std::mem::replace(&mut process.members, list.clone()) == list {
+                continue;
+            }
+            traffic.member_changes += 1;
+            traffic.most_members = traffic.most_members.max(list.len() as u64);
             let (input, cost) = (Input::Members(CellMembers { cell, list }), Cost::EVENT.of(0));
             self.events.push(self.now + self.network.one_way(), Event::Input { to, input, cost });
         }
@@ -395,37 +492,41 @@ impl<A> Site<A> {
                 let input = Input::Array { tag, result: Ok(ArrayReply::Done) };
                 self.events.push(now, Event::Input { to: from, input, cost: Cost::EVENT.of(0) });
             }
-            Output::Array { tag, op } => {
-                if let ArrayOp::Read { volume, range } = &op {
-                    self.notices.push_back(Notice::ArrayRead { volume: volume.clone(), range: range.clone() });
-                } else if let ArrayOp::Write { volume, start, blocks, .. } = &op {
-                    let (volume, start, blocks) = (volume.clone(), *start, blocks.clone());
-                    self.notices.push_back(Notice::ArrayWrite { volume, start, blocks });
-                }
-                let (bytes, sent) = (Work::of(&op).write_bytes, server.driver.work(now, Cost::EVENT.of(0)));
-                let call = ArrayCall { from, tag, op };
-                if bytes == 0 {
-                    self.events.push(sent + self.network.one_way(), Event::AtArray(call));
-                } else {
-                    let (time, then) =
-                        (self.network.send(&mut server.to_array, sent, bytes) - sent, Event::AtArrayLink(call));
-                    self.transfer(sent, Transfer { from: Some(from), to: None, bytes, time, then });
-                }
+            Output::Folder { tag, op: FolderOp::Close { .. } } => {
+                let input = Input::Folder { tag, result: Ok(FolderReply::Done) };
+                self.events.push(now, Event::Input { to: from, input, cost: Cost::EVENT.of(0) });
             }
+            Output::Array { tag, op } => self.ask_array(now, ArrayCall { from, tag, op: Op::Volume(op) }),
+            Output::Folder { tag, op } => self.ask_array(now, ArrayCall { from, tag, op: Op::Folder(op) }),
             Output::Etcd { tag, op } => self.events.push(now + self.network.one_way(), Event::AtEtcd { from, tag, op }),
-            Output::AttachmentsChanged { tag, result } => {
+            Output::Finished { tag, result } => {
+                let result = Box::new(result.map(|outcome| match outcome {
+                    Outcome::Done(head) | Outcome::Found(head, _) => head,
+                    other => unreachable!("no load asks for {other:?}"),
+                }));
                 let at = server.driver.work(now, Cost::CLIENT.of(0)) + SOCKET_TIME;
-                self.events.push(at, Event::Notice(Notice::Attached { tag, is_done: result.is_ok() }));
+                self.events.push(at, Event::Notice(Notice::Finished { tag, result }));
             }
-            Output::Drained { result: Ok(()), .. } => self.events.push(now, Event::Notice(Notice::Drained)),
             other => self.notices.push_back(Notice::Unexpected(format!("{from:?} gave {other:?}"))),
+        }
+    }
+
+    fn ask_array(&mut self, now: Nanos, call: ArrayCall) {
+        self.notices.push_back(Notice::ArrayAsked(call.op.clone()));
+        let (from, server) = (Some(call.from), &mut self.servers[machine_of(call.from)]);
+        let (bytes, sent) = (Work::of(&call.op).write_bytes, server.driver.work(now, Cost::EVENT.of(0)));
+        if bytes == 0 {
+            self.events.push(sent + self.network.one_way(), Event::AtArray(call));
+        } else {
+            let time = self.network.send(&mut server.to_array, sent, bytes) - sent;
+            self.transfer(sent, Transfer { from, to: None, bytes, time, then: Event::AtArrayLink(call) });
         }
     }
 
     fn send(&mut self, from: Incarnation, now: Nanos, to: Incarnation, message: Message) {
         let bytes = postcard::experimental::serialized_size(&message).expect("every message can be encoded") as u64;
         let lane = match &message {
-            Message::Log(_) => Lane::Log,
+            Message::Disk(_) => Lane::Log,
             Message::Pool(message) if message.is_bulk() => Lane::Bulk,
             Message::Pool(_) => Lane::Pool,
         };
@@ -433,6 +534,7 @@ impl<A> Site<A> {
         *if lane == Lane::Log { &mut self.counts.log_bytes } else { &mut self.counts.pool_bytes } += bytes;
         let (is_up, their_lag) = (self.incarnation(machine_of(to)) == Some(to), self.servers[machine_of(to)].lag);
         let server = &mut self.servers[machine_of(from)];
+        *if lane == Lane::Log { &mut server.traffic.log_messages } else { &mut server.traffic.pool_messages } += 1;
         let thread = if lane == Lane::Bulk { &mut server.bulk } else { &mut server.driver };
         let sent = thread.work(now, Cost::SEND.of(bytes));
         let stream = &mut server.streams[machine_of(to)][lane as usize];
@@ -459,17 +561,35 @@ impl<A> Site<A> {
     }
 
     fn serve(&mut self, ArrayCall { from, tag, op }: ArrayCall) {
-        let work = Work::of(&op);
+        let mut work = Work::of(&op);
+        let input = match op {
+            Op::Volume(op) => Input::Array { tag, result: self.volumes.perform(op) },
+            Op::Folder(op) => {
+                let replaced = u64::from(replaces_peers(&op));
+                self.counts.peers_replaced += replaced;
+                self.servers[machine_of(from)].traffic.peers_replaced += replaced;
+                Input::Folder { tag, result: self.folders.perform(op) }
+            }
+        };
+        if let Input::Folder { result: Ok(FolderReply::Bytes(bytes)), .. } = &input {
+            work.read_bytes = bytes.len() as u64;
+        }
         self.counts.array += work;
+        self.servers[machine_of(from)].traffic.array_ops += work.ops();
         let (leaves, stream) = (self.array.serve(self.now, work), &mut self.servers[machine_of(from)].from_array);
         // The array's client hashes what it has read, on a thread of its own.
         let arrival = match work.read_bytes {
             0 => leaves + self.network.one_way(),
             bytes => self.network.send(stream, leaves, bytes) + Cost::RECEIVE.of(bytes),
         };
-        let input = Input::Array { tag, result: self.volumes.perform(op) };
-        let (bytes, time) = (work.read_bytes, arrival - leaves);
+        let (bytes, time) = (work.read_bytes, arrival - leaves + self.array.detour(machine_of(from)));
         let then = Event::Input { to: from, input, cost: Cost::EVENT.of(bytes) };
         self.transfer(leaves, Transfer { from: None, to: Some(from), bytes, time, then });
     }
+}
+
+fn replaces_peers(op: &FolderOp) -> bool {
+    let FolderOp::SwapHead { from, to, .. } = op else { return false };
+    let [from, to] = [from, to].map(|name| Head::try_from(name.clone()).expect("hosts write only valid heads"));
+    from.owner() == to.owner() && from.peers() != to.peers()
 }

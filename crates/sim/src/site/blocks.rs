@@ -35,3 +35,38 @@ pub fn patterns(block: &Block) -> Option<[Pattern; SECTORS]> {
     let patterns = std::array::from_fn(|nth| Pattern(u64::from_le_bytes(words[nth * SECTOR_BYTES / 8])));
     (patterns.map(sector).as_flattened() == &block[..]).then_some(patterns)
 }
+
+/// A block on the array, in as little memory as gives its bytes back.
+#[derive(Clone)]
+pub enum Packed {
+    Pattern(Pattern),
+    Other(Box<Block>),
+}
+
+impl Packed {
+    pub fn new(whole: Block) -> Packed {
+        match patterns(&whole) {
+            Some([first, rest @ ..]) if rest.iter().all(|it| *it == first) => Packed::Pattern(first),
+            _ => Packed::Other(Box::new(whole)),
+        }
+    }
+
+    pub fn unpack(&self) -> Block {
+        match self {
+            Packed::Pattern(pattern) => block(*pattern),
+            Packed::Other(whole) => Block::clone(whole),
+        }
+    }
+
+    /// It leaves a compact block compact.
+    pub fn append_to(&self, bytes: &mut Vec<u8>) {
+        let mut append = |patterns: [Pattern; SECTORS]| bytes.extend_from_slice(patterns.map(sector).as_flattened());
+        match self {
+            Packed::Pattern(pattern) => append([*pattern; SECTORS]),
+            Packed::Other(whole) => match patterns(whole) {
+                Some(patterns) => append(patterns),
+                None => bytes.extend_from_slice(&whole[..]),
+            },
+        }
+    }
+}

@@ -87,6 +87,11 @@ impl Hardware {
         }
     }
 
+    /// Quiet machines that never stand still.
+    pub fn ideal() -> Hardware {
+        Hardware { still_share: 0.0, ..Hardware::of(Noise::Quiet) }
+    }
+
     /// A thread on a new machine. Some machines stand still much more often than others, all day.
     pub fn host_machine(&self, random: &mut Random) -> Thread {
         const UNEVENNESS: f64 = 0.7;
@@ -201,6 +206,12 @@ impl Links {
 pub struct Stream {
     pipe: Pipe,
     last_arrival: Nanos,
+}
+
+impl Stream {
+    pub fn was_used(&self) -> bool {
+        self.last_arrival > 0
+    }
 }
 
 pub struct Network {

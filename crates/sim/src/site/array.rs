@@ -1,0 +1,137 @@
+//! How long the array takes. As in the lab's stand-in, ops start one after another at a fixed rate, and each ends the
+//! latency after it started. Bytes also cross the array's link to the network, which has a rate in each direction.
+
+use super::hardware::{OP_BLOCKS, Pipe, Thread};
+use crate::queue::{MILLISECOND, Nanos, SECOND};
+use blockpool_block::{ArrayOp, BLOCK_BYTES, FolderOp, Payload, Random};
+use blockpool_store::testing::MemoryArray;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub ops_per_second: u64,
+    /// In each direction.
+    pub bytes_per_second: u64,
+    pub latency: Nanos,
+    /// The latency varies by up to this much, either way.
+    pub jitter: Nanos,
+    /// How much farther away some hosts are, each way. Their paths add as much again in noise.
+    pub distance: Nanos,
+}
+
+impl Limits {
+    /// The lab's stand-in.
+    pub fn with_ops(ops_per_second: u64) -> Limits {
+        Limits { ops_per_second, bytes_per_second: 4_000_000_000, latency: 5 * MILLISECOND, jitter: 0, distance: 0 }
+    }
+}
+
+#[derive(Clone)]
+pub enum Op {
+    Volume(ArrayOp),
+    Folder(FolderOp),
+}
+
+/// What one request asks of the array.
+#[derive(Clone, Copy, Default)]
+pub struct Work {
+    pub read_ops: u64,
+    pub read_bytes: u64,
+    /// With all else that changes anything.
+    pub write_ops: u64,
+    pub write_bytes: u64,
+}
+
+impl Work {
+    pub fn of(op: &Op) -> Work {
+        match op {
+            Op::Volume(op) => Work::on_volume(op),
+            Op::Folder(op) => Work::on_folder(op),
+        }
+    }
+
+    pub fn ops(self) -> u64 {
+        self.read_ops + self.write_ops
+    }
+
+    pub fn on_folder(op: &FolderOp) -> Work {
+        let bytes = match op {
+            FolderOp::Write { payload, .. } => payload.iter().map(Payload::length).sum::<usize>() as u64,
+            FolderOp::Read { bytes, .. } | FolderOp::ReadBack { bytes, .. } => bytes.end - bytes.start,
+            _ => 0,
+        };
+        match op.only_looks() {
+            true => Work { read_ops: MemoryArray::cost(op), read_bytes: bytes, ..Work::default() },
+            false => Work { write_ops: MemoryArray::cost(op), write_bytes: bytes, ..Work::default() },
+        }
+    }
+
+    fn on_volume(op: &ArrayOp) -> Work {
+        let size = |blocks: u64| (blocks.div_ceil(OP_BLOCKS), blocks * BLOCK_BYTES as u64);
+        let ((read_ops, read_bytes), (write_ops, write_bytes)) = match op {
+            ArrayOp::Read { range, .. } => (size(range.end - range.start), (0, 0)),
+            ArrayOp::Write { blocks, .. } | ArrayOp::SaveTrace { blocks, .. } => ((0, 0), size(blocks.len() as u64)),
+            _ => ((0, 0), (1, 0)),
+        };
+        Work { read_ops, read_bytes, write_ops, write_bytes }
+    }
+}
+
+impl std::ops::AddAssign for Work {
+    fn add_assign(&mut self, work: Work) {
+        self.read_ops += work.read_ops;
+        self.read_bytes += work.read_bytes;
+        self.write_ops += work.write_ops;
+        self.write_bytes += work.write_bytes;
+    }
+}
+
+pub struct Array {
+    limits: Limits,
+    inbound: Pipe,
+    outbound: Pipe,
+    /// Requests and replies both wait while the array's machine stands still.
+    receiver: Thread,
+    sender: Thread,
+    free_at: Nanos,
+    random: Random,
+}
+
+impl Array {
+    pub fn new(limits: Limits, machine: Thread, seed: u64) -> Array {
+        let (inbound, outbound) = Default::default();
+        Array {
+            limits,
+            inbound,
+            outbound,
+            receiver: machine.clone(),
+            sender: machine,
+            free_at: 0,
+            random: Random::new(seed),
+        }
+    }
+
+    /// When the bytes of a write that begins to arrive now are all there. Smaller requests overtake it.
+    pub fn receive(&mut self, now: Nanos, work: Work) -> Nanos {
+        self.inbound.carry(now, work.write_bytes, self.limits.bytes_per_second)
+    }
+
+    /// What a host's distance adds to a round trip.
+    pub fn detour(&mut self, host: usize) -> Nanos {
+        let distance = self.limits.distance * (host as u64 % 4) / 3;
+        let mut one_way = || (distance as f64 * (1.0 - (1.0 - self.random.fraction()).ln())) as Nanos;
+        if distance == 0 { 0 } else { one_way() + one_way() }
+    }
+
+    /// When the reply leaves.
+    pub fn serve(&mut self, now: Nanos, work: Work) -> Nanos {
+        let op_time = SECOND / self.limits.ops_per_second;
+        self.free_at = self.free_at.max(self.receiver.turn_to(now)) + work.ops() * op_time;
+        let Limits { latency, jitter, .. } = self.limits;
+        let latency = latency - jitter + self.random.below(jitter + 1) + self.random.below(jitter + 1);
+        let ended = self.sender.turn_to(self.free_at + latency - op_time);
+        match work.read_bytes {
+            0 => ended,
+            bytes => self.outbound.carry(ended, bytes, self.limits.bytes_per_second),
+        }
+    }
+}
