@@ -8,3 +8,8 @@ mod queue;
 pub mod scale;
 mod site;
 pub mod storm;
+mod trial;
+
+#[cfg(debug_assertions)]
+pub use trial::planted;
+pub use trial::{Findings, Scene, Trial, Verdict, Violation, run, run_tampered, search};

@@ -1,12 +1,27 @@
 //! The simulator's command line.
 
 use blockpool_sim::scale::{Costs, PerHost, Trouble};
+use blockpool_sim::{Scene, run};
 use clap::Parser;
+use std::ops::Range;
 use std::process::ExitCode;
 
 /// Drives blockpool's hosts through seeded faults, and checks the promises.
 #[derive(Parser)]
 enum Command {
+    /// Runs many trials, and lists those that fail.
+    Search(Seeds),
+    /// Prints every event of one trial.
+    Replay { seed: u64 },
+    /// Plants each bug in turn, and says how soon it is found.
+    #[cfg(debug_assertions)]
+    Planted {
+        /// Only those whose name has this in it.
+        #[arg(default_value = "")]
+        name: String,
+        #[command(flatten)]
+        seeds: Seeds,
+    },
     /// Shows how logging is paced when writes outrun the array.
     Burst(blockpool_sim::burst::Burst),
     /// Shows how each host's costs grow with the size of the cluster.
@@ -23,6 +38,25 @@ enum Command {
     Storm(blockpool_sim::storm::Command),
 }
 
+#[derive(clap::Args)]
+struct Seeds {
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    #[arg(long, default_value_t = 10_000)]
+    seeds: u64,
+    #[arg(long, default_value_t = 4)]
+    threads: usize,
+    /// Stop after this many violations.
+    #[arg(long, default_value_t = 10)]
+    enough: usize,
+}
+
+impl Seeds {
+    fn all(&self) -> Range<u64> {
+        self.first..self.first.saturating_add(self.seeds)
+    }
+}
+
 fn main() -> ExitCode {
     let command = Command::parse();
     if matches!(command, Command::Storm(_)) != cfg!(compact_blocks) {
@@ -31,6 +65,10 @@ fn main() -> ExitCode {
     }
     let has_passed = match command {
         Command::Storm(command) => command.run().inspect_err(|why| eprintln!("{why}")).is_ok(),
+        Command::Search(seeds) => search(&seeds),
+        Command::Replay { seed } => run(seed, true).violation.inspect(|violation| println!("{violation}")).is_none(),
+        #[cfg(debug_assertions)]
+        Command::Planted { name, seeds } => planted(&name, &seeds),
         Command::Burst(burst) => {
             burst.measure().map(|figures| println!("{figures:.3?}")).inspect_err(|why| eprintln!("{why}")).is_ok()
         }
@@ -39,6 +77,28 @@ fn main() -> ExitCode {
         }
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn search(seeds: &Seeds) -> bool {
+    let findings = blockpool_sim::search(seeds.all(), seeds.threads, seeds.enough, |_| true, || {});
+    findings.coverage.iter().for_each(|(what, count)| println!("{count:>10} {what}"));
+    for (seed, violation) in &findings.violations {
+        println!("seed {seed} ({:?}): {violation}", Scene::of(*seed));
+    }
+    println!("{} violations in {} trials", findings.violations.len(), findings.trials);
+    findings.violations.is_empty()
+}
+
+#[cfg(debug_assertions)]
+fn planted(name: &str, seeds: &Seeds) -> bool {
+    let mut has_found_all = true;
+    for bug in blockpool_sim::planted::all().filter(|bug| format!("{bug:?}").contains(name)) {
+        let findings = blockpool_sim::planted::hunt(bug, seeds.all(), seeds.threads, seeds.enough);
+        let found: Vec<_> = findings.violations.keys().collect();
+        println!("{bug:?}: {} of {} trials {found:?}", found.len(), findings.trials);
+        has_found_all &= !found.is_empty();
+    }
+    has_found_all
 }
 
 /// Prints a Markdown table.

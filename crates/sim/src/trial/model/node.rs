@@ -1,10 +1,8 @@
 //! One host: its process, its clock, and what is wrong with it.
 
-use blockpool_block::{HostId, Incarnation, Member, Store, Time};
-use blockpool_disk::Disks;
+use blockpool_block::{HostId, Incarnation, Member, Time};
+use blockpool_host::{Host, Input};
 use std::collections::VecDeque;
-
-pub(crate) type Input = Box<dyn FnOnce(&mut Disks)>;
 
 pub(crate) struct Node {
     pub id: Incarnation,
@@ -14,11 +12,11 @@ pub(crate) struct Node {
     pub paused_until: Time,
     pub etcd_cut_until: Time,
     pub array_cut_until: Time,
+    pub unmounted_until: Time,
 }
 
 pub(crate) struct Process {
-    pub disks: Disks,
-    pub store: Store,
+    pub host: Host,
     /// What has arrived and has yet to be handled.
     pub inbox: VecDeque<Input>,
     /// When it is next given a turn.
@@ -33,9 +31,9 @@ pub(crate) struct Process {
 
 impl Node {
     pub fn new(index: usize, clock_percent: u64) -> Node {
-        let (process, paused_until, etcd_cut_until, array_cut_until) = Default::default();
+        let (process, paused_until, etcd_cut_until, array_cut_until, unmounted_until) = Default::default();
         let id = Incarnation { host: HostId(index as u32), run: 0 };
-        Node { id, process, clock_percent, paused_until, etcd_cut_until, array_cut_until }
+        Node { id, process, clock_percent, paused_until, etcd_cut_until, array_cut_until, unmounted_until }
     }
 
     pub fn clock(&self, now: Time) -> Time {

@@ -1,10 +1,10 @@
 //! Looks at the array behind the hosts' backs: at each head that lands, and at what a folder alone gives.
 
 use super::world::World;
-use crate::model::content::{BLOCKS, CELLS, Value, original, values_of};
-use crate::model::history::{Floor, Source};
-use crate::model::subject::Subject;
-use crate::model::verdict::{Checked, Verdict};
+use crate::trial::model::content::{BLOCKS, CELLS, Value, original, values_of};
+use crate::trial::model::history::{Floor, Source};
+use crate::trial::model::subject::Subject;
+use crate::trial::model::verdict::{Checked, Verdict};
 use blockpool_block::{Attachments, Block, DiskId, Folder, HeadName};
 use blockpool_disk::{Head, Tenure};
 use blockpool_store::testing::MemoryArray;

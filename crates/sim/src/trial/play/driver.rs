@@ -1,11 +1,11 @@
 //! Does for each host what the daemon does: gives it events and the time, and carries out its outputs.
 
 use super::world::{Finished, World};
-use crate::model::content::original;
-use crate::model::node::{Input, Node, Process};
-use crate::model::verdict::{Checked, Verdict};
-use blockpool_block::{BLOCK_BYTES, Block, DiskId, Fingerprint, Incarnation, Role, Store, Time};
-use blockpool_disk::{Command, Config, Disks, Output};
+use crate::trial::model::node::{Node, Process};
+use crate::trial::model::verdict::{Checked, Verdict};
+use blockpool_block::{BLOCK_BYTES, DiskId, FolderReply, Incarnation, Time};
+use blockpool_disk::Command;
+use blockpool_host::{Config, Host, Input, Output, Status};
 use blockpool_store::{Codec, Settings};
 use std::time::Duration;
 
@@ -24,17 +24,20 @@ impl World {
         let config = Config {
             me: node.id,
             replicas: plan.replicas,
+            memory_bytes: plan.memory_bytes,
+            sharing: plan.sharing,
             log_interval: plan.log_interval,
             seed: self.dice.0.next_u64(),
             time_of_day: self.now.since(Time::default()),
             store: Settings { codec: if self.dice.percent(10) { Codec::Zstd } else { Codec::Raw }, ..Settings::tiny() },
         };
-        let store = Store::new(plan.memory_bytes);
-        let disks = Disks::new(config, store.clone(), node.clock(self.now));
+        let mut host = Host::new(config, node.clock(self.now));
+        host.withhold_memory(if plan.has_cache { 0 } else { plan.memory_bytes });
         let (inbox, turn_at, is_leaving, renewed_at, members, logged) = Default::default();
-        node.process = Some(Process { disks, store, inbox, turn_at, is_leaving, renewed_at, members, logged });
+        node.process = Some(Process { host, inbox, turn_at, is_leaving, renewed_at, members, logged });
         let id = node.id;
         self.trace(|| format!("{id:?} starts"));
+        self.reboot_if_dark(id.host.0 as usize);
         self.wake(id, self.now);
     }
 
@@ -46,6 +49,8 @@ impl World {
         }
         self.trace(|| format!("{id:?} ends"));
         self.connections.retain(|_, connection| connection.host != id);
+        self.image_reads.retain(|_, read| read.host != id);
+        self.end_daemon_on_mount(id);
         let tags: Vec<u64> = self.commands.iter().filter(|(_, (at, _))| *at == id).map(|(tag, _)| *tag).collect();
         self.soon(50.0, 12000.0, move |world| Ok(world.start(host)));
         tags.into_iter().try_for_each(|tag| self.finish(tag, None))
@@ -66,14 +71,14 @@ impl World {
     }
 
     /// Inputs are handled in order, also after a pause, and several may share a turn.
-    pub fn give(&mut self, id: Incarnation, input: impl FnOnce(&mut Disks) + 'static) {
+    pub fn give(&mut self, id: Incarnation, input: Input) {
         if let Some(process) = self.process(id) {
-            process.inbox.push_back(Box::new(input));
+            process.inbox.push_back(input);
             self.wake(id, self.now + Duration::from_micros(20));
         }
     }
 
-    pub fn give_at(&mut self, at: Time, id: Incarnation, input: impl FnOnce(&mut Disks) + 'static) {
+    pub fn give_at(&mut self, at: Time, id: Incarnation, input: Input) {
         self.at(at, move |world| Ok(world.give(id, input)));
     }
 
@@ -95,14 +100,19 @@ impl World {
             self.wake(id, paused_until);
             return Ok(());
         }
-        process.disks.set_time(clock);
-        process.inbox.drain(..).for_each(|input: Input| input(&mut process.disks));
-        process.disks.advance();
-        let outputs: Vec<Output> = std::iter::from_fn(|| process.disks.poll_output()).collect();
-        let timeout = process.disks.poll_timeout();
-        let has_logged = outputs.iter().any(|output| matches!(output, Output::Keep(_)));
-        if has_logged || self.dice.percent(2) {
-            check_bounds(process)?;
+        // A batch ends with the answer to a read.
+        let may_have_logged =
+            process.inbox.iter().any(|it| matches!(it, Input::Folder { result: Ok(FolderReply::Bytes(_)), .. }));
+        let is_due = process.host.poll_timeout().is_some_and(|due| due <= clock);
+        process
+            .inbox
+            .drain(..)
+            .chain(is_due.then_some(Input::Timeout))
+            .for_each(|input| process.host.handle(clock, input));
+        let outputs: Vec<Output> = std::iter::from_fn(|| process.host.poll_output()).collect();
+        let timeout = process.host.poll_timeout().expect("a host always has a next tick");
+        if may_have_logged || self.dice.percent(2) {
+            check_bounds(process, self.plan.memory_bytes)?;
         }
         let next = node.when_clock_shows(timeout);
         self.wake(id, next.max(now + Duration::from_micros(1)));
@@ -121,40 +131,19 @@ impl World {
             Output::Folder { tag, op } => return self.ask_folder(id, tag, op),
             Output::Array { tag, op } => self.ask_volume(id, tag, op),
             Output::Etcd { tag, op } => self.ask_etcd(id, tag, op),
-            Output::ReadImage { tag, range, .. } => {
-                self.answer_from_pool(id, tag, range.map(original).map(Some).collect())
-            }
-            Output::Fetch { tag, fingerprints } => {
-                let found = fingerprints.iter().map(|fingerprint| self.find_in_pool(fingerprint)).collect();
-                self.answer_from_pool(id, tag, found);
-            }
             Output::Compute { tag, work } => {
                 work.run();
                 let at = self.now + self.dice.millis(0.01, 5.0);
-                self.give_at(at, id, move |disks| disks.handle_computed(tag));
+                self.give_at(at, id, Input::Computed { tag });
             }
-            Output::Keep(blocks) if self.dice.percent(self.plan.cache_percent) => {
-                self.process(id)
-                    .inspect(|process| blocks.iter().for_each(|it| _ = process.store.insert(it, Role::Cached)));
-            }
-            Output::Keep(_) | Output::Overwritten(_) => {}
             Output::Finished { tag, result } => return self.finish(tag, Some(*result)),
             Output::Left if self.is_running(id) => {
                 self.count("host left in good order");
                 return self.end(id.host.0 as usize);
             }
-            Output::Left | Output::CancelRead { .. } | Output::CancelImageRead { .. } => {}
+            Output::Left | Output::CancelRead { .. } => {}
         }
         Ok(())
-    }
-
-    fn find_in_pool(&self, fingerprint: &Fingerprint) -> Option<Block> {
-        self.nodes.iter().find_map(|node| node.process.as_ref()?.store.peek(fingerprint))
-    }
-
-    fn answer_from_pool(&mut self, id: Incarnation, tag: u64, blocks: Vec<Option<Block>>) {
-        let at = self.now + self.dice.millis(0.01, 30.0);
-        self.give_at(at, id, move |disks| disks.handle_found(tag, blocks));
     }
 
     /// Returns its tag, unless the host is down.
@@ -172,7 +161,7 @@ impl World {
         }
         self.trace(|| format!("command {tag} for {disk:?} at {id:?}: {command:?}"));
         self.commands.insert(tag, (id, Box::new(sequel)));
-        self.give(id, move |disks| disks.handle_command(tag, disk, command));
+        self.give(id, Input::Command { tag, disk, command: Box::new(command) });
         self.after(COMMAND_PATIENCE, move |world| Ok(world.cancel(id, tag)));
         Some(tag)
     }
@@ -180,7 +169,7 @@ impl World {
     /// The sequel runs once the host has had the cancel.
     fn cancel(&mut self, id: Incarnation, tag: u64) {
         if self.commands.contains_key(&tag) {
-            self.give(id, move |disks| disks.cancel_command(tag));
+            self.give(id, Input::CancelCommand { tag });
             self.after(Duration::from_millis(1), move |world| match world.process(id) {
                 Some(process) if !process.inbox.is_empty() => {
                     world.soon(100.0, 200.0, move |world| Ok(world.cancel(id, tag)));
@@ -200,12 +189,13 @@ impl World {
 }
 
 /// D5.
-fn check_bounds(process: &mut Process) -> Checked {
-    let stats = process.disks.stats();
+fn check_bounds(process: &mut Process, memory_bytes: usize) -> Checked {
+    let Status { log: stats, pool, .. } = process.host.status();
     let (batches, blocks) = std::mem::replace(&mut process.logged, (stats.batches, stats.blocks_logged));
     let (batches, bytes) = (stats.batches - batches, (stats.blocks_logged - blocks) * BLOCK_BYTES as u64);
     let is_small = bytes <= batches * stats.dirty_limit_bytes / 6;
     Verdict::Unbounded.unless(is_small, || format!("{batches} batches had {bytes} bytes"))?;
-    let fits = stats.pinned_bytes <= process.store.capacity_bytes() as u64 && stats.tasks <= MOST_TASKS;
-    Verdict::Unbounded.unless(fits, || format!("a host has {stats:?}"))
+    let used = stats.pinned_bytes + pool.kept_bytes + pool.local_copy_bytes + pool.map_bytes + pool.directory_bytes;
+    let fits = used <= memory_bytes as u64 && stats.tasks <= MOST_TASKS;
+    Verdict::Unbounded.unless(fits, || format!("a host has {stats:?} and {pool:?}"))
 }

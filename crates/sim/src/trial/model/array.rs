@@ -106,6 +106,16 @@ impl Array {
         self.sessions.get(&session).map(|(holder, _)| *holder)
     }
 
+    pub fn open_session(&mut self, session: SessionId, host: Incarnation) -> ArrayReply {
+        self.sessions.insert(session, (host, Writes::Flushed));
+        ArrayReply::Session(session)
+    }
+
+    /// None of its writes lands from now on.
+    pub fn end_session(&mut self, session: SessionId) {
+        self.sessions.remove(&session);
+    }
+
     pub fn apply_home(&mut self, host: Incarnation, op: ArrayOp) -> ArrayResult {
         let (session, volume, op) = match op {
             ArrayOp::Read { volume, range } => {
@@ -113,11 +123,10 @@ impl Array {
             }
             ArrayOp::OpenSession => {
                 self.last_session += 1;
-                self.sessions.insert(SessionId(self.last_session), (host, Writes::Flushed));
-                return Ok(ArrayReply::Session(SessionId(self.last_session)));
+                return Ok(self.open_session(SessionId(self.last_session), host));
             }
             ArrayOp::Fence { session } => {
-                self.sessions.remove(&session);
+                self.end_session(session);
                 return Ok(ArrayReply::Done);
             }
             ArrayOp::Close { .. } => return Ok(ArrayReply::Done),

@@ -1,10 +1,12 @@
 //! Plays a trial from its start.
 
 use super::world::World;
-use crate::model::plan::{Fault, Scene};
-use crate::model::verdict::{Checked, Verdict};
-use blockpool_block::Token;
+use crate::trial::model::image::StoredImage;
+use crate::trial::model::plan::{Fault, Scene};
+use crate::trial::model::verdict::{Checked, Verdict};
+use blockpool_block::{Token, Volume};
 use blockpool_disk::Head;
+use blockpool_host::Input;
 use std::time::Duration;
 
 impl World {
@@ -20,8 +22,10 @@ impl World {
         }
         self.plan.disks.clone().into_iter().try_for_each(|(kind, switches)| self.create(kind, switches))?;
         self.keep_checking_folders()?;
+        self.import_images();
+        self.keep_reading_images()?;
         match self.plan.scene {
-            Scene::Chaos => {}
+            Scene::Chaos | Scene::SharedMount => {}
             Scene::Deposed => self.keep_deposing()?,
             Scene::GoingBack => self.go_back()?,
             Scene::NoEtcd => self.do_without_etcd()?,
@@ -29,6 +33,18 @@ impl World {
         }
         self.run_for(self.calm_from.since(self.now))?;
         self.end_trial()
+    }
+
+    fn import_images(&mut self) {
+        // The clones' image is the first.
+        for number in 2..2 + self.plan.images {
+            let repaired_at = (self.now + Duration::from_secs(self.dice.one_of(&[2, 10, 30]))).min(self.calm_from);
+            let image = StoredImage::draw(&mut self.dice, number, repaired_at);
+            if self.dice.percent(50) {
+                self.traces.insert(Volume::boot_trace(image.record.volume.id).id, image.made_up_trace(&mut self.dice));
+            }
+            self.images.push(image);
+        }
     }
 
     fn keep_deposing(&mut self) -> Checked {
@@ -62,7 +78,7 @@ impl World {
             }
             world.cuts.extend([((owner, taker), until), ((taker, owner), until)]);
             let deposed = world.nodes[owner].id;
-            world.give(world.nodes[taker].id, move |disks| disks.handle_link_down(deposed));
+            world.give(world.nodes[taker].id, Input::LinkDown { peer: deposed });
             world.start_vm(subject, taker);
             Ok(())
         });

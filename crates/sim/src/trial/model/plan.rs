@@ -18,6 +18,8 @@ pub enum Scene {
     NoEtcd,
     /// All hosts are stopped in good order and started again, several times.
     Shutdown,
+    /// Plain disks on an array that can't fence. Sessions end by the file back end's own protocol (R12).
+    SharedMount,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +42,12 @@ pub enum Fault {
     FoldersAway,
     ArrayFull,
     ArrayRestart,
+    /// A host has a bare mount point.
+    Unmounted,
+    /// For a while, the volumes' names lead to other volumes.
+    NamesReused,
+    /// On a shared mount, a daemon outlives its writer process.
+    WriterKilled,
 }
 
 #[derive(Clone, Debug)]
@@ -57,9 +65,13 @@ pub struct Plan {
     pub fault_gap_millis: f64,
     pub command_gap_millis: f64,
     pub request_gap_millis: f64,
-    /// How often a rename brings on a fault, and how often the pool keeps a clean block.
+    /// How often a rename brings on a fault.
     pub ambush_percent: u64,
-    pub cache_percent: u64,
+    /// Without a cache, nearly every read reaches the array.
+    pub has_cache: bool,
+    pub sharing: bool,
+    /// Besides the one that clones rest on.
+    pub images: u64,
     pub length: Duration,
 }
 
@@ -70,6 +82,7 @@ impl Scene {
             1 => Scene::GoingBack,
             2 => Scene::NoEtcd,
             3 => Scene::Shutdown,
+            9 => Scene::SharedMount,
             _ => Scene::Chaos,
         }
     }
@@ -85,14 +98,22 @@ impl Plan {
         let replicas = dice.one_of(if scene == Scene::NoEtcd { &[1, 2] } else { &[0, 1, 1, 1, 1, 2, 2, 3] });
         // What an adopted volume holds has no fingerprints, so nothing could show that it has gone back.
         let kinds = [Kind::Blank, Kind::Clone, Kind::Clone, Kind::Plain, Kind::Adopted];
-        let kinds = &kinds[..if scene == Scene::GoingBack { 4 } else { 5 }];
+        let kinds = match scene {
+            Scene::GoingBack => &kinds[..4],
+            Scene::SharedMount => &kinds[3..],
+            _ => &kinds,
+        };
         let disk = |dice: &mut Dice| (dice.one_of(kinds), draw_switches(dice));
         let mut faults = vec![Crash, PowerCut, Stop, Pause, Partition, LossyNetwork, EtcdDown, EtcdLost, EtcdGoesBack];
         faults.extend([ArraySilent, ArraySlow, ArrayHangs, ArrayFlaky, FoldersAway, ArrayFull, ArrayRestart]);
+        faults.extend([Unmounted, NamesReused, WriterKilled]);
         faults.retain(|fault| match (scene, fault) {
             (Scene::NoEtcd, _) | (Scene::GoingBack, EtcdLost | EtcdGoesBack) | (Scene::Shutdown, Crash | PowerCut) => {
                 false
             }
+            (Scene::SharedMount, ArrayHangs) => true,
+            (Scene::SharedMount, Crash | WriterKilled | ArrayFlaky) => dice.percent(60),
+            (_, WriterKilled) => false,
             (Scene::Chaos, _) => dice.percent(45),
             _ => dice.percent(15),
         });
@@ -116,7 +137,9 @@ impl Plan {
             command_gap_millis: dice.one_of(&[300.0, 1500.0, 5000.0]),
             request_gap_millis: dice.one_of(&[20.0, 100.0, 300.0]),
             ambush_percent: dice.one_of(&[0, 5, 25]),
-            cache_percent: dice.one_of(&[0, 0, 50, 100]),
+            has_cache: dice.percent(50),
+            sharing: dice.percent(90),
+            images: dice.one_of(&[0, 2]),
             // etcd must stay away until that scene has ended, which takes longer for each host.
             length: Duration::from_secs(if scene == Scene::NoEtcd {
                 30 + 2 * hosts as u64

@@ -1,11 +1,11 @@
 //! A manager of VMs and an operator. Their commands overlap, and may be late or repeated.
 
 use super::world::{Finished, World};
-use crate::model::content::{BLOCKS, CELLS, Kind, Value, image, original};
-use crate::model::history::Source;
-use crate::model::plan::{Fault, Scene, draw_switches};
-use crate::model::subject::{Role, Subject};
-use crate::model::verdict::{Checked, Verdict};
+use crate::trial::model::content::{BLOCKS, CELLS, Kind, Value, image, original};
+use crate::trial::model::history::Source;
+use crate::trial::model::plan::{Fault, Scene, draw_switches};
+use crate::trial::model::subject::{Role, Subject};
+use crate::trial::model::verdict::{Checked, Verdict};
 use blockpool_block::{Attachment, AttachmentChange, BLOCK_BYTES, DiskId, Folder, HostId, Time, Token};
 use blockpool_disk::{Command, Head, Outcome, Switches};
 use blockpool_store::{Change, HomeOp};

@@ -1,14 +1,15 @@
 //! Guests: they read, write, flush and reconnect, and every answer is checked against the disk's history.
 
 use super::world::World;
-use crate::model::content::{CELL_BYTES, CELLS, Value, bytes_of, values_of};
-use crate::model::history::Source;
-use crate::model::plan::Scene;
-use crate::model::subject::{Asked, Connection, Guest, Role, Subject};
-use crate::model::switch::Switch;
-use crate::model::verdict::{Checked, Verdict};
+use crate::trial::model::content::{CELL_BYTES, CELLS, Value, bytes_of, values_of};
+use crate::trial::model::history::Source;
+use crate::trial::model::plan::Scene;
+use crate::trial::model::subject::{Asked, Connection, Guest, Role, Subject};
+use crate::trial::model::switch::Switch;
+use crate::trial::model::verdict::{Checked, Verdict};
 use blockpool_block::{Standing, Time};
 use blockpool_disk::{ConnectionId, Export, Head, Reply, Request, RequestId};
+use blockpool_host::Input;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -64,7 +65,7 @@ impl World {
             },
         );
         self.guests[guest].connection = Some(connection);
-        self.give(host, move |disks| disks.handle_connect(connection, export));
+        self.give(host, Input::Connect { connection, export: blockpool_host::Export::Disk(Box::new(export)) });
         Some(connection)
     }
 
@@ -79,7 +80,7 @@ impl World {
 
     pub fn hang_up(&mut self, connection: ConnectionId) {
         if let Some(Connection { host, next_arrival, .. }) = self.connections.remove(&connection) {
-            self.give_at(next_arrival, host, move |disks| disks.handle_disconnect(connection));
+            self.give_at(next_arrival, host, Input::Disconnect { connection });
         }
     }
 
@@ -148,10 +149,13 @@ impl World {
         link.open.insert(id.cookie, (self.now, asked));
         link.next_arrival = link.next_arrival.max(earliest);
         let (at, host) = (link.next_arrival, link.host);
-        self.give_at(at, host, move |disks| disks.handle_request(id, request));
+        self.give_at(at, host, Input::Request { id, request });
     }
 
     pub fn handle_reply(&mut self, id: RequestId, reply: Reply) -> Checked {
+        if let Some(read) = self.image_reads.remove(&id.connection) {
+            return self.check_image_reply(id.connection, read, reply);
+        }
         let Some(connection) = self.connections.get_mut(&id.connection) else { return Ok(()) };
         let Some((asked_at, asked)) = connection.open.remove(&id.cookie) else {
             return Verdict::FalseReport.because(format!("{id:?} is answered twice"));
@@ -229,8 +233,7 @@ impl World {
 
     fn check_failed(&mut self, subject: usize, asked_at: Time) -> Checked {
         self.count("request failed");
-        // A partial write may share the read of one that came before it.
-        let has_cause = self.array_failed_at.is_some_and(|at| at + Duration::from_secs(5) >= asked_at);
+        let has_cause = self.has_array_failed_around(asked_at);
         let is_excused = has_cause || self.array.has_gone_back() || self.subjects[subject].is_deleted;
         Verdict::NeededMissing.unless(is_excused, || format!("a request to subject {subject} fails on a sound array"))
     }

@@ -1,6 +1,6 @@
 //! The real code passes, and the trials reach what they are for.
 
-use blockpool_disk_sim::{run, search};
+use blockpool_sim::{run, search};
 
 const THREADS: usize = 2;
 
@@ -11,16 +11,22 @@ const REACHED: &[&str] = &[
     "delete",
     "drain",
     "durable flush",
+    "fence on a shared mount",
     "folder checked",
     "handover",
     "home volume checked",
     "host left in good order",
+    "host reported off",
     "read",
+    "read of an image",
     "rename landed unheard",
     "reopen",
     "request failed",
+    "request for a reused name",
+    "request without a mount",
     "reset or revert",
     "rewrite under an incoming token",
+    "rot noticed",
     "session fenced",
     "snapshot",
     "snapshot deleted or disk grown",
@@ -34,11 +40,7 @@ const REACHED: &[&str] = &[
 #[test]
 fn no_seed_breaks_a_rule() {
     let findings = search(0..1000, THREADS, 5, |_| true, || {});
-    assert!(
-        findings.violations.is_empty(),
-        "replay with `blockpool-disk-sim --trace SEED`: {:#?}",
-        findings.violations
-    );
+    assert!(findings.violations.is_empty(), "replay with `blockpool-sim replay SEED`: {:#?}", findings.violations);
     for what in REACHED {
         assert!(findings.coverage.get(what).is_some_and(|count| *count >= 50), "{what}: {:#?}", findings.coverage);
     }

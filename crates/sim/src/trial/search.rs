@@ -1,7 +1,8 @@
 //! Runs trials.
 
-use crate::model::verdict::{Verdict, Violation};
-use crate::play::world::World;
+use crate::trial::model::tamper::Tamperer;
+use crate::trial::model::verdict::{Verdict, Violation};
+use crate::trial::play::world::World;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
@@ -30,6 +31,13 @@ pub fn run(seed: u64, is_traced: bool) -> Trial {
     });
     let violation = played.err().map(|it| Violation { detail: format!("at {:?}: {}", world.now, it.detail), ..it });
     Trial { violation, coverage: std::mem::take(&mut world.coverage) }
+}
+
+/// For the fuzzer: plays a trial while the script damages messages. It checks nothing, but lets a host's panic through.
+pub fn run_tampered(seed: u64, script: &[u8]) {
+    let mut world = World::new(seed, false);
+    world.tamperer = Some(Tamperer::new(script));
+    _ = world.play();
 }
 
 /// Takes the seeds in order until `enough` have shown a violation that `counts`. Each thread first calls `prepare`.

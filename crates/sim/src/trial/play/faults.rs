@@ -1,10 +1,11 @@
 //! Faults, at random and at the worst moments.
 
 use super::world::World;
-use crate::model::plan::Fault;
-use crate::model::verdict::Checked;
-use blockpool_block::{FolderOp, Time};
+use crate::trial::model::plan::Fault;
+use crate::trial::model::verdict::Checked;
+use blockpool_block::{FolderOp, Incarnation, Time};
 use blockpool_disk::Head;
+use blockpool_host::Input;
 
 impl World {
     pub fn keep_causing_faults(&mut self) -> Checked {
@@ -25,6 +26,23 @@ impl World {
             if let Some((fault, victim)) = self.dice.any(self.plan.faults.clone()).zip(victim) {
                 self.soon(0.01, 30.0, move |world| world.cause(fault, victim.host.0 as usize));
             }
+        }
+    }
+
+    /// Strikes a host whose write to a shared mount hangs, and may move a disk away from it.
+    pub fn ambush_write(&mut self, host: Incarnation, arrival: Time) {
+        if arrival.since(self.now).as_secs() > 0
+            && self.dice.percent(20)
+            && let Some(fault) = self.dice.any(self.plan.faults.clone())
+        {
+            self.soon(1.0, 1000.0, move |world| world.cause(fault, host.host.0 as usize));
+            self.soon(1.0, 1000.0, |world| {
+                let (subject, taker) = (world.dice.any(world.live_subjects()), world.any_host());
+                if let Some(subject) = subject.filter(|_| !world.is_calm()) {
+                    world.start_vm(subject, taker);
+                }
+                Ok(())
+            });
         }
     }
 
@@ -53,12 +71,15 @@ impl World {
             Fault::LossyNetwork
             | Fault::EtcdDown
             | Fault::ArraySilent
+            | Fault::NamesReused
             | Fault::FoldersAway
             | Fault::ArraySlow
             | Fault::ArrayHangs
             | Fault::ArrayFlaky => {
                 self.lasting.insert(fault, until);
             }
+            Fault::Unmounted => self.nodes[victim].unmounted_until = until,
+            Fault::WriterKilled => self.kill_writer(victim),
             Fault::EtcdLost => self.etcd.clear(),
             Fault::EtcdGoesBack => {
                 let earlier = self.etcd.clone();
@@ -79,7 +100,7 @@ impl World {
         let id = self.nodes[host].id;
         if let Some(process) = self.process(id) {
             process.is_leaving = true;
-            self.give(id, |disks| disks.handle_leave());
+            self.give(id, Input::Leave);
         }
     }
 

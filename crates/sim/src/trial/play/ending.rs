@@ -1,9 +1,9 @@
 //! Once the faults have ended, everything must go on, and then come to rest.
 
 use super::world::World;
-use crate::model::content::{CELLS, Kind};
-use crate::model::subject::{Guest, Role};
-use crate::model::verdict::{Checked, Verdict};
+use crate::trial::model::content::{CELLS, Kind};
+use crate::trial::model::subject::{Guest, Role};
+use crate::trial::model::verdict::{Checked, Verdict};
 use blockpool_block::AttachmentChange;
 use blockpool_disk::{Command, Switches, Tenure};
 use std::time::Duration;
@@ -31,6 +31,8 @@ impl World {
         self.wait_until(30, "requests to be answered", is_answered, |_| {})
             .or_else(|_| self.check_answered_within(self.now.since(calm)))?;
         self.wait_until(30, "commands", |world| world.commands.is_empty(), |_| {})?;
+        // Reads of an index go on failing and hanging.
+        self.wait_until(300, "reads of images", |world| world.image_reads.is_empty(), |_| {})?;
         self.restore_write_through(suspended)?;
         self.live_subjects().into_iter().try_for_each(|subject| self.use_once_more(subject))?;
         self.come_to_rest()
@@ -76,7 +78,7 @@ impl World {
             is_deleted && self.etcd.get(&id).is_none_or(|entry| entry.head.tenure != Tenure::Deleted)
         };
         let cannot_know = |host: &usize| {
-            let mut disks = self.nodes[*host].process.iter().flat_map(|process| process.disks.disks());
+            let mut disks = self.nodes[*host].process.iter().flat_map(|process| process.host.status().disks);
             disks.any(|disk| !disk.logs.is_empty() && is_unknowable(disk.id))
         };
         let hosts: Vec<usize> = (0..self.nodes.len()).filter(cannot_know).collect();
@@ -182,7 +184,7 @@ impl World {
             self.check_space(subject)?;
         }
         let is_idle = |world: &World| {
-            let mut stats = world.nodes.iter().flat_map(|node| &node.process).map(|process| process.disks.stats());
+            let mut stats = world.nodes.iter().flat_map(|node| &node.process).map(|process| process.host.status().log);
             stats.all(|stats| {
                 stats.dirty_bytes + stats.mirrored_bytes + stats.inherited_bytes + stats.pinned_bytes + stats.tasks == 0
             })
@@ -200,7 +202,7 @@ impl World {
             .into_iter()
             .map(|subject| format!("\n  {:?} {:?}", self.subjects[subject].id, self.head(subject)));
         let hosts = self.nodes.iter().filter_map(|node| Some((node.id, node.process.as_ref()?)));
-        let disks = hosts.flat_map(|(id, process)| process.disks.disks().into_iter().map(move |disk| (id, disk)));
+        let disks = hosts.flat_map(|(id, process)| process.host.status().disks.into_iter().map(move |disk| (id, disk)));
         let disks = disks.map(|(id, disk)| {
             let (epoch, logs) = (
                 disk.head.map(|head| head.epoch.number),

@@ -1,19 +1,19 @@
 //! The way of a request to another host, the array or etcd, and of its answer. It may be slow, lost or late.
 
 use super::world::World;
-use crate::model::plan::Fault;
-use crate::model::verdict::Checked;
-use blockpool_block::{
-    ArrayError, ArrayOp, Cell, CellMembers, FolderError, FolderOp, FolderReply, FolderResult, Incarnation, Member, Time,
-};
-use blockpool_disk::{EtcdOp, EtcdReply, Message};
+use crate::trial::model::plan::Fault;
+use crate::trial::model::verdict::Checked;
+use blockpool_block::{Cell, CellMembers, FolderError, FolderOp, FolderReply, FolderResult, Incarnation, Member, Time};
+use blockpool_disk::Message::{Heartbeat, HeartbeatReply};
+use blockpool_disk::{EtcdOp, EtcdReply};
+use blockpool_host::{Input, Message};
 use std::time::Duration;
 
 const MEMBERSHIP_LEASE: Duration = Duration::from_secs(3);
 
 /// What becomes of a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Fate {
+pub(super) enum Fate {
     Works,
     Fails,
     /// It takes effect, and an error is reported.
@@ -25,35 +25,42 @@ enum Fate {
 impl World {
     pub fn send(&mut self, from: Incarnation, to: Incarnation, mut message: Message) {
         let link = (from.host.0 as usize, to.host.0 as usize);
-        let is_beat = matches!(message, Message::Heartbeat(_) | Message::HeartbeatReply(_));
+        let is_beat = matches!(message, Message::Disk(Heartbeat(_) | HeartbeatReply(_)));
         if self.is_traced && !is_beat {
             self.trace(|| format!("{} -> {}: {:.300}", link.0, link.1, format!("{message:?}")));
         }
         if !self.is_running(to) || self.cuts.get(&link).is_some_and(|until| self.now < *until) {
             if self.dice.percent(20) {
-                self.give(from, move |disks| disks.handle_link_down(to));
+                self.give(from, Input::LinkDown { peer: to });
             }
             return;
         }
-        if self.dice.percent(3) {
-            message =
-                postcard::from_bytes(&postcard::to_stdvec(&message).expect("it is encoded")).expect("it is decoded");
+        let encode = || {
+            let mut wire = Vec::new();
+            message.encode(&mut wire);
+            wire
+        };
+        if let Some(wire) = self.tamperer.as_mut().and_then(|tamperer| tamperer.tamper(encode)) {
+            let Ok(forged) = Message::decode(&wire) else { return };
+            message = forged;
+        } else if self.dice.percent(3) {
+            message = Message::decode(&encode()).expect("it is decoded");
         }
         if self.has(Fault::LossyNetwork) && self.dice.percent(30) {
             for _ in 0..self.dice.within(0..3) {
                 let (at, message) = (self.now + self.dice.millis(0.1, 4000.0), message.clone());
-                self.give_at(at, to, move |disks| disks.handle_message(from, message));
+                self.give_at(at, to, Input::Message { from, message });
             }
             return;
         }
         let at = self.links.entry(link).or_default();
         *at = (self.now + self.dice.millis(0.05, 1.0)).max(*at);
         let at = *at;
-        self.give_at(at, to, move |disks| disks.handle_message(from, message));
+        self.give_at(at, to, Input::Message { from, message });
     }
 
     /// When a request that is sent now reaches the array. A host's death doesn't stop it.
-    fn array_arrival(&mut self, host: Incarnation, hang_percent: u64) -> Time {
+    pub fn array_arrival(&mut self, host: Incarnation, hang_percent: u64) -> Time {
         if self.has(Fault::ArrayHangs) && self.dice.percent(hang_percent) {
             return self.now + self.dice.millis(500.0, 10000.0);
         }
@@ -62,11 +69,11 @@ impl World {
         open_from + self.array_delay()
     }
 
-    fn array_delay(&mut self) -> Duration {
+    pub fn array_delay(&mut self) -> Duration {
         if self.has(Fault::ArraySlow) { self.dice.millis(2.0, 1500.0) } else { self.dice.millis(0.5, 3.0) }
     }
 
-    fn array_fate(&mut self) -> Fate {
+    pub(super) fn array_fate(&mut self) -> Fate {
         if !self.has(Fault::ArrayFlaky) || self.dice.percent(75) {
             return Fate::Works;
         }
@@ -83,6 +90,10 @@ impl World {
                 _ => FolderError::Failed("injected".into()),
             };
             let result = match world.array_fate() {
+                _ if !world.is_mounted(host) => {
+                    world.array_failed_at = Some(world.now);
+                    Err(FolderError::Failed("the marker is missing".into()))
+                }
                 _ if world.has(Fault::FoldersAway) => {
                     world.array_failed_at = Some(world.now);
                     Err(FolderError::Missing)
@@ -96,7 +107,7 @@ impl World {
                 }
             };
             let at = world.now + world.array_delay();
-            world.give_at(at, host, move |disks| disks.handle_folder(tag, result));
+            world.give_at(at, host, Input::Folder { tag, result });
             Ok(())
         });
         Ok(())
@@ -131,31 +142,6 @@ impl World {
         Ok(result)
     }
 
-    pub fn ask_volume(&mut self, host: Incarnation, tag: u64, op: ArrayOp) {
-        let arrival = self.array_arrival(host, if let ArrayOp::Write { .. } = op { 20 } else { 1 });
-        self.at(arrival, move |world| {
-            world.trace(|| format!("{} volume: {op:?}", host.host.0));
-            let error = ArrayError::Failed("injected".into());
-            let holder = if let ArrayOp::Fence { session } = op { world.array.holder_of(session) } else { None };
-            holder.inspect(|_| world.count("session fenced"));
-            let result = match world.array_fate() {
-                _ if holder.is_some_and(|holder| !world.is_running(holder)) && world.dice.percent(50) => {
-                    Err(ArrayError::Silent)
-                }
-                Fate::Works => world.array.apply_home(host, op),
-                Fate::Fails => Err(world.dice.one_of(&[error, ArrayError::Refused("injected".into())])),
-                Fate::WorksUnheard => world.array.apply_home(host, op).and(Err(error)),
-                Fate::WorksLate => {
-                    world.soon(1.0, 10000.0, move |world| Ok(drop(world.array.apply_home(host, op))));
-                    Err(error)
-                }
-            };
-            let at = world.now + world.array_delay();
-            world.give_at(at, host, move |disks| disks.handle_array(tag, result));
-            Ok(())
-        });
-    }
-
     fn reaches_etcd(&self, host: usize) -> bool {
         !self.has(Fault::EtcdDown) && self.now >= self.nodes[host].etcd_cut_until
     }
@@ -166,11 +152,11 @@ impl World {
                 self.soon(1.0, 10000.0, |world| Ok(drop(world.apply_to_etcd(op))));
             }
             let at = self.now + self.dice.millis(10.0, 2000.0);
-            return self.give_at(at, host, move |disks| disks.handle_etcd(tag, EtcdReply::Unknown));
+            return self.give_at(at, host, Input::Etcd { tag, reply: EtcdReply::Unknown });
         }
         self.soon(0.3, 10.0, move |world| {
             let (reply, at) = (world.apply_to_etcd(op), world.now + world.dice.millis(0.3, 10.0));
-            world.give_at(at, host, move |disks| disks.handle_etcd(tag, reply));
+            world.give_at(at, host, Input::Etcd { tag, reply });
             Ok(())
         });
     }
@@ -199,7 +185,13 @@ impl World {
             }
             if process.renewed_at.is_some_and(|at| now.since(at) < MEMBERSHIP_LEASE) {
                 let (domain, leaving) = (format!("rack-{}", host % 3), process.is_leaving);
-                list.push(Member { id: node.id, domain, memory_bytes: 0, leaving, unshared: false });
+                list.push(Member {
+                    id: node.id,
+                    domain,
+                    memory_bytes: self.plan.memory_bytes as u64,
+                    leaving,
+                    unshared: false,
+                });
             }
         }
         self.lingering.retain(|(_, since)| now.since(*since) < MEMBERSHIP_LEASE);
@@ -214,7 +206,7 @@ impl World {
             if let Some(process) = self.process(id).filter(|process| process.members != list) {
                 process.members.clone_from(&list);
                 let members = CellMembers { cell, list };
-                self.give(id, |disks| disks.handle_members(members));
+                self.give(id, Input::Members(members));
             }
         }
         self.after(Duration::from_millis(250), World::keep_membership);

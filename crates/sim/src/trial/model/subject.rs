@@ -3,7 +3,7 @@
 use super::content::{Kind, Value};
 use super::history::{Floor, History, Source};
 use super::switch::Switch;
-use blockpool_block::{Attachment, AttachmentChange, DiskId, Incarnation, Time, Token};
+use blockpool_block::{Attachment, AttachmentChange, BlockRange, DiskId, Incarnation, Time, Token};
 use blockpool_disk::{ConnectionId, Head, Prospect, Switches};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -66,6 +66,14 @@ pub(crate) struct Connection {
     /// Of the last write that was acknowledged.
     pub last_write_asked_at: Time,
     pub open: BTreeMap<u64, (Time, Asked)>,
+}
+
+#[derive(Debug)]
+pub(crate) struct ImageRead {
+    pub host: Incarnation,
+    pub image: usize,
+    pub range: BlockRange,
+    pub asked_at: Time,
 }
 
 pub(crate) enum Asked {

@@ -21,6 +21,8 @@ pub enum Verdict {
     VmDetached,
     /// The switches have changed as no command asked of that head.
     Switched,
+    /// A write lands after its session was said to be fenced (R12).
+    BrokenFence,
     /// A command reports what isn't so.
     FalseReport,
     /// Something still waits although its cause has ended.

@@ -3,24 +3,64 @@
 //! A bug counts as found only by the harm that its rule exists to prevent. A panic or any other side effect of the
 //! planting would show nothing about the checks.
 
-use crate::model::plan::Scene;
-use crate::model::verdict::Verdict;
-use crate::search::{Findings, search};
-use blockpool_disk::planted::{Bug, plant};
+use crate::trial::model::plan::Scene;
+use crate::trial::model::verdict::Verdict;
+use crate::trial::search::{Findings, search};
+use blockpool_block::planted as block;
+use blockpool_disk::planted as disk;
 use std::ops::Range;
 
 /// A write that is lost shows in a read or in the folder, whichever comes first.
 const LOST_WRITE: &[Verdict] = &[Verdict::StaleRead, Verdict::DurableLost, Verdict::NeverHad];
 
-/// Searches the seeds of the scene that suits the bug, for those in which it does its harm.
-pub fn hunt(bug: Bug, seeds: Range<u64>, threads: usize, enough: usize) -> Findings {
-    let (scene, harm) = expectation(bug);
-    let seeds = seeds.filter(|seed| Scene::of(*seed) == scene);
-    search(seeds, threads, enough, |violation| harm.contains(&violation.verdict), || plant(bug))
+#[derive(Clone, Copy, Debug)]
+pub enum Bug {
+    Disk(disk::Bug),
+    /// Those of the pool, attachments and the array's back ends.
+    Other(block::Bug),
 }
 
-fn expectation(bug: Bug) -> (Scene, &'static [Verdict]) {
-    use {Bug::*, Scene::*, Verdict::*};
+/// The bugs whose harm a trial can show.
+pub fn all() -> impl Iterator<Item = Bug> {
+    let others = block::BUGS.iter().map(|(_, bug)| *bug).filter(|bug| !of_other(*bug).1.is_empty());
+    disk::BUGS.iter().map(|(_, bug)| Bug::Disk(*bug)).chain(others.map(Bug::Other))
+}
+
+/// Searches the seeds of the scene that suits the bug, for those in which it does its harm.
+pub fn hunt(bug: Bug, seeds: Range<u64>, threads: usize, enough: usize) -> Findings {
+    let (scene, harm) = match bug {
+        Bug::Disk(bug) => of_disk(bug),
+        Bug::Other(bug) => of_other(bug),
+    };
+    let plant = || match bug {
+        Bug::Disk(bug) => disk::plant(bug),
+        Bug::Other(bug) => block::plant(bug),
+    };
+    let seeds = seeds.filter(|seed| Scene::of(*seed) == scene);
+    search(seeds, threads, enough, |violation| harm.contains(&violation.verdict), plant)
+}
+
+fn of_other(bug: block::Bug) -> (Scene, &'static [Verdict]) {
+    use {Scene::*, Verdict::*, block::Bug::*};
+    match bug {
+        DetachHandsOver => (Chaos, &[VmDetached]),
+        PoolTrustsFetchedBlocks | PoolMapsWrongAddress | PoolServesZerosOnError | PoolSharesMapsOfImages => {
+            (Chaos, &[NeverHad])
+        }
+        MissingPieceIsZeros | PieceNotVerified | HeaderNotVerified => (Chaos, &[NeverHad]),
+        MismatchIsServed | ServeBeforePiece | ServeWithoutPiece => (Chaos, &[NeverHad]),
+        // It only raises no alarm. The pool's tests plant it.
+        LatePieceNotCompared => (Chaos, &[]),
+        ClosedSessionWrites | MarkWhileWriting | OwnFenceDoesNotWait | SilenceIsFence => (SharedMount, &[BrokenFence]),
+        OldAnswerCounts | UnansweredWriteIsOver | ListedWriteIsOver | RestartIsReboot => (SharedMount, &[BrokenFence]),
+        VolumeKnownByName => (Chaos, &[NeverHad]),
+        BareMountIsArray => (Chaos, &[DurableLost, NeededMissing]),
+        _ => (Chaos, &[]),
+    }
+}
+
+fn of_disk(bug: disk::Bug) -> (Scene, &'static [Verdict]) {
+    use {Scene::*, Verdict::*, disk::Bug::*};
     match bug {
         CommitWithoutPeers | CommitOnOnePeer | ServeBeforeRename | AnswerUncarried => {
             (Deposed, &[StaleRead, DurableLost, NeverHad, Verdict::RevokedWrites])
@@ -39,9 +79,12 @@ fn expectation(bug: Bug) -> (Scene, &'static [Verdict]) {
         DeleteOnFlush => (Deposed, &[NeededMissing, Stuck]),
         SnapshotSkipsLog => (Chaos, &[SnapshotLost]),
         HomeWithoutFence | HomeFailureIgnored => (Chaos, &[NeededMissing, DurableLost]),
-        PlainNameWrites | AnyHost | Bug::RevokedWrites | IncomingWrites | LateAttachRevives | ReopenKeepsTokens => {
-            (Chaos, &[Verdict::RevokedWrites, WriteReturns])
-        }
+        PlainNameWrites
+        | AnyHost
+        | disk::Bug::RevokedWrites
+        | IncomingWrites
+        | LateAttachRevives
+        | ReopenKeepsTokens => (Chaos, &[Verdict::RevokedWrites, WriteReturns]),
         IncomingAnswersAny | ResetKeepsAttachments | ResetTriedAgain => (Chaos, &[Verdict::RevokedWrites, StaleRead]),
         HandoverUnchecked | DeleteAttached => (Chaos, &[VmDetached]),
         NoReadBack => (GoingBack, &[DurableLost, NeededMissing]),

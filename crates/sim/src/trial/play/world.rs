@@ -1,15 +1,20 @@
 //! All of a trial's state, and its events in order of time.
 
-use crate::model::array::Array;
-use crate::model::dice::Dice;
-use crate::model::node::Node;
-use crate::model::plan::{Fault, Plan, Scene};
-use crate::model::subject::{Connection, Guest, Subject};
-use crate::model::verdict::Checked;
-use blockpool_block::{DiskId, Incarnation, Member, Random, Time};
+use super::mount::Mount;
+use crate::trial::model::array::Array;
+use crate::trial::model::dice::Dice;
+use crate::trial::model::image::{Blocks, StoredImage};
+use crate::trial::model::node::Node;
+use crate::trial::model::plan::{Fault, Plan, Scene};
+use crate::trial::model::subject::{Connection, Guest, ImageRead, Subject};
+use crate::trial::model::tamper::Tamperer;
+use crate::trial::model::verdict::{Checked, Verdict};
+use blockpool_block::{DiskId, Incarnation, Member, Random, Time, VolumeId};
 use blockpool_disk::{CommandError, ConnectionId, Head, Outcome, Witness};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+
+const MOST_TAMPERED_EVENTS: u64 = 50_000;
 
 type Event = Box<dyn FnOnce(&mut World) -> Checked>;
 
@@ -33,6 +38,10 @@ pub(crate) struct World {
     /// Those that etcd still lists, and when each last renewed its lease.
     pub lingering: Vec<(Member, Time)>,
     pub array: Array,
+    pub mount: Mount,
+    pub images: Vec<StoredImage>,
+    pub traces: BTreeMap<VolumeId, Blocks>,
+    pub tamperer: Option<Tamperer>,
     pub etcd: BTreeMap<DiskId, Witness>,
     /// Until when each fault of the whole network, etcd or array lasts.
     pub lasting: BTreeMap<Fault, Time>,
@@ -48,6 +57,7 @@ pub(crate) struct World {
     pub subjects: Vec<Subject>,
     pub guests: Vec<Guest>,
     pub connections: BTreeMap<ConnectionId, Connection>,
+    pub image_reads: BTreeMap<ConnectionId, ImageRead>,
     pub commands: BTreeMap<u64, (Incarnation, Sequel)>,
 }
 
@@ -68,6 +78,10 @@ impl World {
             crashed: BTreeSet::new(),
             lingering: Vec::new(),
             array: Array::default(),
+            mount: Mount::default(),
+            images: Vec::new(),
+            traces: BTreeMap::new(),
+            tamperer: None,
             etcd: BTreeMap::new(),
             lasting: BTreeMap::new(),
             cuts: BTreeMap::new(),
@@ -76,6 +90,7 @@ impl World {
             subjects: Vec::new(),
             guests: Vec::new(),
             connections: BTreeMap::new(),
+            image_reads: BTreeMap::new(),
             commands: BTreeMap::new(),
         }
     }
@@ -104,7 +119,12 @@ impl World {
         let end = self.now + span;
         while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
             self.now = next.key().0;
-            next.remove()(self)?;
+            let checked = next.remove()(self);
+            // Hosts that get forged messages may answer wrongly, or keep each other busy. They only must not panic.
+            match self.tamperer {
+                None => checked?,
+                Some(_) => Verdict::Restless.unless(self.last_serial < MOST_TAMPERED_EVENTS, String::new)?,
+            }
         }
         self.now = end;
         Ok(())
@@ -131,6 +151,15 @@ impl World {
     pub fn is_running(&self, host: Incarnation) -> bool {
         let node = &self.nodes[host.host.0 as usize];
         node.id == host && node.process.is_some()
+    }
+
+    pub fn is_mounted(&self, host: Incarnation) -> bool {
+        self.now >= self.nodes[host.host.0 as usize].unmounted_until
+    }
+
+    /// A request may share the read of one that came before it.
+    pub fn has_array_failed_around(&self, asked_at: Time) -> bool {
+        self.array_failed_at.is_some_and(|at| at + Duration::from_secs(5) >= asked_at)
     }
 
     pub fn any_host(&mut self) -> usize {
