@@ -14,7 +14,7 @@ use crate::interface::message::Message;
 use crate::interface::output::Output;
 use crate::interface::status::{DiskStatus, Stats};
 use crate::procedures::requests::{self, ImageRead};
-use crate::procedures::{commands, rescue};
+use crate::procedures::{commands, home, rescue};
 use crate::runtime::executor::Executor;
 use crate::runtime::io::Task;
 use crate::state::disk::Disk;
@@ -51,6 +51,7 @@ impl Disks {
         assert!(config.replicas <= MAX_REPLICAS);
         let (executor, heartbeats, connections, image_reads, commands, has_left) = Default::default();
         let table = Table::new(Shared::new(config, store, now));
+        table.shared.io.detach(home::open_first_session(table.shared.clone()));
         Disks { table, executor, heartbeats, next_tick: now, connections, image_reads, commands, has_left }
     }
 

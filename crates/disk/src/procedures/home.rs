@@ -5,7 +5,9 @@ use crate::runtime::io::Backoff;
 use crate::state::disk::{Disk, State};
 use crate::state::marks::needs_write_back;
 use crate::state::owner::Owner;
+use crate::state::shared::Shared;
 use blockpool_block::{ArrayError, ArrayOp, ArrayReply, SessionId};
+use std::rc::Rc;
 
 fn is_named(disk: &Disk, owner: &Owner) -> bool {
     owner.head.home_writer.is_some() && owner.head.home_writer == disk.session.get()
@@ -46,15 +48,24 @@ pub(crate) async fn prepare(disk: Disk, named: Option<SessionId>) {
     }
 }
 
-async fn open_session(disk: &Disk) -> Result<(), Trouble> {
-    let _alone = disk.opening_session.lock().await;
-    if disk.session.get().is_none() {
-        let opened = disk.io.array(ArrayOp::OpenSession).await.map_err(|error| Trouble::Array(error.to_string()))?;
+/// On a shared mount, opening a session also gives up those that this host had before a crash. Other hosts' write-back
+/// may be waiting for that, so it can't be left until this one has something to write.
+pub(crate) async fn open_first_session(shared: Rc<Shared>) {
+    let mut backoff = Backoff::default();
+    while open_session(&shared).await.is_err() {
+        backoff.wait(&shared.io).await;
+    }
+}
+
+async fn open_session(shared: &Shared) -> Result<(), Trouble> {
+    let _alone = shared.opening_session.lock().await;
+    if shared.session.get().is_none() {
+        let opened = shared.io.array(ArrayOp::OpenSession).await.map_err(|error| Trouble::Array(error.to_string()))?;
         let ArrayReply::Session(session) = opened else {
             return Err(Trouble::Array("opening a session has got the wrong kind of answer".into()));
         };
-        disk.io.stats().sessions_opened += 1;
-        disk.session.set(Some(session));
+        shared.io.stats().sessions_opened += 1;
+        shared.session.set(Some(session));
     }
     Ok(())
 }

@@ -2,8 +2,8 @@
 //! It is also the least that a driver must do.
 
 use blockpool_block::{
-    Attachment, AttachmentChange, BLOCK_BYTES, Block, Cell, CellMembers, DiskId, FileName, FolderError, FolderOp,
-    HostId, Incarnation, Member, Store, Time, Token,
+    ArrayOp, ArrayReply, Attachment, AttachmentChange, BLOCK_BYTES, Block, Cell, CellMembers, DiskId, FileName,
+    FolderError, FolderOp, HostId, Incarnation, Member, SessionId, Store, Time, Token,
 };
 use blockpool_disk::{
     Command, CommandError, Config, ConnectionId, Disks, EtcdOp, EtcdReply, Export, Head, Outcome, Output, Reply,
@@ -164,6 +164,10 @@ impl Rig {
                 self.give(host, self.now, move |disks| disks.handle_computed(tag));
             }
             Output::CancelRead { .. } | Output::CancelImageRead { .. } => {}
+            Output::Array { tag, op: ArrayOp::OpenSession } => {
+                let opened = Ok(ArrayReply::Session(SessionId(self.serial())));
+                self.give(host, self.now, move |disks| disks.handle_array(tag, opened));
+            }
             Output::Left => self.hosts[host] = None,
             Output::Keep(_) | Output::Overwritten(_) | Output::Close { .. } => {}
             Output::Array { .. } | Output::ReadImage { .. } => unreachable!("these disks are blank and layered"),
