@@ -85,7 +85,7 @@ fn hosts_on_long_and_noisy_paths_keep_up() {
     let figures = burst(
         "--hosts 8 --writers 15 --memory-mib 512 --array-iops 1200 --offered-percent 70 --distance-ms 2 --seconds 400",
     );
-    assert!(figures.oldest_dirty_seconds < 70.0 && figures.longest_write_seconds < 0.1, "{figures:?}");
+    assert!(figures.oldest_unlogged_seconds < 10.0 && figures.longest_write_seconds < 0.1, "{figures:?}");
 }
 
 #[test]

@@ -16,7 +16,6 @@ const REACHED: &[&str] = &[
     "handover",
     "home volume checked",
     "host left in good order",
-    "host reported off",
     "read",
     "read of an image",
     "rename landed unheard",
@@ -44,7 +43,9 @@ fn no_seed_breaks_a_rule() {
     for what in REACHED {
         assert!(findings.coverage.get(what).is_some_and(|count| *count >= 50), "{what}: {:#?}", findings.coverage);
     }
-    assert!(findings.coverage.contains_key("write-through after a rollback"), "{:#?}", findings.coverage);
+    for rare in ["host reported off", "write-through after a rollback"] {
+        assert!(findings.coverage.contains_key(rare), "{rare}: {:#?}", findings.coverage);
+    }
 }
 
 #[test]

@@ -6,8 +6,8 @@ use super::play::Run;
 use super::rows::{self, Plan, Row};
 use super::scoreboard::Scoreboard;
 use crate::site::blocks::block;
-use blockpool_block::{Block, DiskId, Volume, VolumeId};
-use blockpool_disk::{Reply, Request, redo};
+use blockpool_block::{Block, DiskId, Folder, FolderOp, FolderReply, Payload, Volume, VolumeId};
+use blockpool_disk::{Reply, Request};
 use blockpool_workload::content::{IMAGE_BYTES, Image};
 use blockpool_workload::load::FREE_START;
 use blockpool_workload::script::{Script, Step};
@@ -43,22 +43,22 @@ fn new_versions_have_an_index_and_a_borrowed_trace_to_read() {
 #[test]
 fn a_killed_hosts_desktops_boot_again_elsewhere() {
     let [calm, troubled] = ["storm-small", "storm-kill"].map(|name| play(tiny(name), 0));
-    assert!(troubled.0["takeover"] > calm.0["takeover"] && troubled.0["not taken %"] == 0.0, "{calm:?} {troubled:?}");
+    assert!(troubled.0["look"] > calm.0["look"] && troubled.0["not taken %"] == 0.0, "{calm:?} {troubled:?}");
 }
 
 #[test]
 fn reads_for_merges_and_of_own_files_are_told_apart() {
     let [aligned, unaligned, own] = ["office", "unaligned", "own-files"].map(|name| play(tiny(name), 0));
     assert!(unaligned.0["merge"] > 1.5 * aligned.0["merge"], "{aligned:?} {unaligned:?}");
-    assert!(own.0["own volume"] > 100.0 && aligned.0["own volume"] < 100.0, "{aligned:?} {own:?}");
+    assert!(own.0["own"] > 100.0 && aligned.0["own"] < 100.0, "{aligned:?} {own:?}");
 }
 
 #[test]
-fn new_data_is_written_directly_to_a_clone_and_through_the_ring_to_an_adopted_volume() {
+fn new_data_is_written_once_to_a_clone_and_twice_to_an_adopted_volume() {
     let play = |uses_clones| Run::new(&Plan { uses_clones, ..tiny("stream").plan(0) }).play().unwrap();
     let [clones, adopted] = [true, false].map(play);
-    assert!(clones.0["direct"] > 0.0 && clones.0["ring"] < adopted.0["ring"], "{clones:?} {adopted:?}");
-    assert!(adopted.0["direct"] == 0.0 && adopted.0["apply"] > clones.0["apply"], "{clones:?} {adopted:?}");
+    assert!(clones.0["batch"] > 0.0 && clones.0["write-back"] == 0.0, "{clones:?}");
+    assert!(adopted.0["batch"].min(adopted.0["write-back"]) > 0.9 * clones.0["batch"], "{clones:?} {adopted:?}");
 }
 
 #[test]
@@ -71,27 +71,31 @@ fn a_wrong_block_of_an_image_fails_the_run() {
 }
 
 #[test]
-fn a_wrong_block_after_the_drain_fails_the_check() {
-    let plan = Row { desktops: 1, ..tiny("office") }.plan(0);
+fn a_wrong_block_on_a_home_volume_fails_the_check() {
+    let plan = Plan { uses_clones: false, ..Row { desktops: 1, ..tiny("office") }.plan(0) };
     let mut run = Run::new(&plan);
     run.play_stage(&plan.stages[0]).unwrap();
-    let volume = run.site.etcd.get(DiskId(0)).record.volume;
+    let volume = run.stored_view(0).unwrap().description().home.clone().unwrap().volume;
     let addr = run.site.volumes.written_addresses(&volume).next().unwrap();
     run.site.volumes.write(&volume, addr, [Block::ZERO]);
-    assert!(run.check_volume(0).is_err());
+    assert!(run.check_disk(0).is_err());
 }
 
 #[test]
-fn a_block_map_that_lacks_a_written_block_fails_the_check() {
-    let plan = Row { desktops: 1, ..tiny("office") }.plan(0);
-    let mut run = Run::new(&plan);
-    let layout = redo::Layout::for_disk(IMAGE_BYTES);
-    run.play_stage(&plan.stages[0]).unwrap();
-    let redo_log = run.site.etcd.get(DiskId(0)).record.redo_log.unwrap();
-    for (addr, block) in redo::first_blocks(layout, redo::Key([9; 32]), &redo::BlockMap::default()) {
-        run.site.volumes.write(&redo_log, addr, [block]);
+fn so_does_a_wrong_block_in_a_segment_or_a_missing_segment() {
+    let (plan, folder) = (Row { desktops: 1, ..tiny("office") }.plan(0), Folder::Disk(DiskId(0)));
+    for is_missing in [false, true] {
+        let mut run = Run::new(&plan);
+        run.play_stage(&plan.stages[0]).unwrap();
+        let Ok(FolderReply::Files(files)) = run.site.folders.perform(FolderOp::ListFiles { folder }) else { panic!() };
+        let file = files.into_iter().rfind(|file| file.ends_with(".log")).unwrap();
+        let harm = match is_missing {
+            true => FolderOp::Delete { folder, file },
+            false => FolderOp::Write { folder, file, offset: 32 << 10, payload: vec![Payload::Block(Block::ZERO)] },
+        };
+        run.site.folders.perform(harm).unwrap();
+        assert!(run.check_disk(0).unwrap_err().contains("wrong or missing"));
     }
-    assert!(run.check_volume(0).unwrap_err().contains("unlisted"));
 }
 
 #[test]
