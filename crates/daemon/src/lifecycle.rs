@@ -185,7 +185,12 @@ async fn find_array(etcd: &Etcd, cluster: ClusterId, config: &Config, host: &Hos
         name::check_number_is_own(&Notices::new(array.clone(), cluster), &host.name).await?;
     }
     // An array that is full or silent takes no visit, which is no reason to stay away.
-    let Ok(Ok(Some(visit))) = timeout(VISIT_TIMEOUT, array.leave_visit()).await else { return Ok(array) };
+    let (checked, visit) =
+        tokio::join!(timeout(VISIT_TIMEOUT, array.check_mount()), timeout(VISIT_TIMEOUT, array.leave_visit()));
+    if let Ok(Err(flaw @ ArrayFailure::NoMarker(_))) = checked {
+        return Err(flaw.into());
+    }
+    let Ok(Ok(Some(visit))) = visit else { return Ok(array) };
     until_etcd_answers(async || etcd.record_visit(seen, visit).await).await?;
     // Of hosts that start at once on different copies, one has recorded its visit, and the others find it missing.
     wait_for_array(etcd, &array, host).await?;

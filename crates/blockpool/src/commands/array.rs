@@ -13,6 +13,7 @@ use blockpool_cluster::etcd::{Etcd, Succession, Vacancy};
 /// `blockpool recover` to do.
 pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
     let etcd = Etcd::connect_patiently(&config.etcd.endpoints, &config.credentials()?).await?;
+    Array::new(&config.array, None).check_mount().await?;
     if let Some(succession) = Vacancy::find(&etcd).await?.and_then(|vacancy| vacancy.unfinished) {
         put_marker_back_amid(succession, &Array::new(&config.array, None)).await?;
     }
