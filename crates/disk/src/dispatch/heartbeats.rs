@@ -5,7 +5,10 @@ use super::table::Table;
 use crate::interface::message::{Heartbeat, HeartbeatReply, LogId, Message};
 use crate::policy::membership::Membership;
 use crate::policy::peers::{Report, TOLERANCE};
+use crate::procedures::detour;
+use crate::runtime::io::Task;
 use crate::state::disk::Disk;
+use crate::state::shared::Path;
 use blockpool_block::{CellMembers, IDLE_TICKS, Incarnation, Member};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +16,9 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) struct Heartbeats {
     pub membership: Membership,
     ticks: u64,
+    /// As the disks were last told.
+    is_path_lost: bool,
+    path_test: Option<Task>,
     /// The hosts that get heartbeats, and whether each was failing and slow when the disks were last told.
     verdicts: BTreeMap<Incarnation, (bool, bool)>,
     /// The members, if they have changed since they were last polled.
@@ -47,6 +53,18 @@ impl Heartbeats {
         }
     }
 
+    fn review_path(&mut self, table: &Table) {
+        let (path, io) = (table.shared.path.get(), &table.shared.io);
+        if std::mem::replace(&mut self.is_path_lost, path == Path::Lost) != self.is_path_lost {
+            table.iter().for_each(Disk::notify);
+        }
+        if path == Path::Answering || matches!(path, Path::SilentSince(since) if io.now() < since + detour::SILENCE) {
+            self.path_test = None;
+        } else if self.path_test.is_none() {
+            self.path_test = table.iter().next().map(|disk| io.spawn(detour::test_path(disk.clone())));
+        }
+    }
+
     pub fn tick(&mut self, table: &Table) {
         let (shared, io) = (&table.shared, &table.shared.io);
         self.ticks += 1;
@@ -56,6 +74,7 @@ impl Heartbeats {
         }
         self.beat(table);
         self.review_verdicts(table);
+        self.review_path(table);
 
         let orphaned = shared.accounts.borrow_mut().tick(io.now(), |host| shared.peers.borrow().is_member(host));
         orphaned.into_iter().filter_map(|id| table.get(id)).for_each(Disk::notify);

@@ -3,7 +3,7 @@
 use super::table::Table;
 use crate::interface::head::Head;
 use crate::interface::message::{Answer, Append, Held, Holding, LogId, MESSAGE_BLOCKS, Message, Query, Question};
-use crate::procedures::{commands, inherit, queries};
+use crate::procedures::{commands, detour, inherit, queries};
 use crate::runtime::signal::race;
 use crate::state::disk::{Aim, Disk};
 use crate::state::mirror::Mirror;
@@ -67,9 +67,15 @@ pub(crate) fn handle_held(disk: &Disk, from: Incarnation, Held { log, credit, ho
     }
 }
 
-pub(crate) fn handle_question(table: &Table, from: Incarnation, tag: u64, log: LogId, question: Question) {
+pub(crate) fn handle_question(table: &mut Table, from: Incarnation, tag: u64, log: LogId, question: Question) {
+    if let Question::Errand(_) = question {
+        table.get_or_add(log.disk);
+    }
     let answer = match (table.get(log.disk), question) {
         (None, _) => Some(Answer::NotHere(None)),
+        (Some(disk), Question::Errand(errand)) => answer_later(disk, from, tag, async move |disk| {
+            detour::run_errand(disk, errand).await.unwrap_or(Answer::NotHere(None))
+        }),
         (Some(disk), Question::Page { index, by_fingerprint }) => {
             Some(inherit::page(disk, log.epoch, index, by_fingerprint))
         }
@@ -94,7 +100,6 @@ pub(crate) fn handle_question(table: &Table, from: Incarnation, tag: u64, log: L
     }
 }
 
-/// Starts the work once for each tag, and ends it when the asker stops asking.
 fn answer_as_owner(
     disk: &Disk,
     from: Incarnation,
@@ -102,13 +107,25 @@ fn answer_as_owner(
     log: LogId,
     work: impl AsyncFnOnce(&Disk) -> Answer + 'static,
 ) -> Option<Answer> {
+    let state = disk.state();
+    if state.serving().is_none_or(|owner| owner.head.epoch != log.epoch) && !state.queries.contains_key(&(from, tag)) {
+        return Some(Answer::NotHere(state.head().cloned().map(Box::new)));
+    }
+    drop(state);
+    answer_later(disk, from, tag, work)
+}
+
+/// Starts the work once for each tag, and ends it when the asker stops asking.
+fn answer_later(
+    disk: &Disk,
+    from: Incarnation,
+    tag: u64,
+    work: impl AsyncFnOnce(&Disk) -> Answer + 'static,
+) -> Option<Answer> {
     let state = &mut *disk.state();
     if let Some(asked_at) = state.queries.get_mut(&(from, tag)) {
         *asked_at = disk.io.now();
         return Some(Answer::Working);
-    }
-    if state.serving().is_none_or(|owner| owner.head.epoch != log.epoch) {
-        return Some(Answer::NotHere(state.head().cloned().map(Box::new)));
     }
     if state.queries.len() >= MOST_QUERIES {
         return Some(Answer::Working);

@@ -14,7 +14,7 @@ use crate::interface::message::Message;
 use crate::interface::output::Output;
 use crate::interface::status::{DiskStatus, Stats};
 use crate::procedures::requests::{self, ImageRead};
-use crate::procedures::{commands, home, rescue};
+use crate::procedures::{commands, duty, home, rescue};
 use crate::runtime::executor::Executor;
 use crate::runtime::io::Task;
 use crate::state::disk::Disk;
@@ -121,7 +121,7 @@ impl Disks {
             }
             Message::Heartbeat(beat) => heartbeats::handle_heartbeat(table, from, beat),
             Message::HeartbeatReply(reply) => heartbeats::handle_reply(table, from, reply),
-            Message::Ask { tag, log, question } => messages::handle_question(table, from, tag, log, question),
+            Message::Ask { tag, log, question } => messages::handle_question(&mut self.table, from, tag, log, question),
             Message::Answer { tag, answer } => io.host_calls.answer(tag, answer),
             Message::Taking(log) => {
                 if let Some(disk) = table.get(log.disk) {
@@ -185,8 +185,7 @@ impl Disks {
 
     /// Nothing more can be written through this session. A hint, which may be repeated.
     pub fn handle_session_ended(&mut self, session: SessionId) {
-        let live = &self.table.shared.session;
-        live.set(live.get().filter(|live| *live != session));
+        self.table.shared.give_up_session(session);
     }
 
     /// While this holds, writes are logged without waiting for the interval.
@@ -214,8 +213,7 @@ impl Disks {
         let Some(since) = shared.leaving_since.get().filter(|_| !self.has_left) else { return };
         if shared.io.now().since(since) >= LEAVE_WITHIN {
             for disk in self.table.iter() {
-                let epochs: Vec<_> = disk.state().epochs().collect();
-                epochs.into_iter().for_each(|epoch| rescue::begin(disk, epoch));
+                duty::rescues_to_leave(disk).into_iter().for_each(|epoch| rescue::begin(disk, epoch));
             }
             if planted!(LeaveEarly) {
                 self.has_left = true;

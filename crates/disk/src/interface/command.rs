@@ -20,9 +20,10 @@ pub enum Command {
     /// is the number of the epoch that the caller has read. In a later one this fails, so a late command does nothing.
     Switch { switches: Switches, seen: u32 },
     /// Gives `Done` once all that was acknowledged before is durable, and on a plain disk's home volume. A disk with
-    /// no connection is then closed.
+    /// no writer's connection is then closed.
     Drain,
-    /// Opens a closed disk, or one whose holders are gone, so that its upkeep gets done (D6). Gives `Done`.
+    /// Does a closed disk's upkeep, and leaves it closed throughout (D6). An open disk whose owner is gone is taken
+    /// over. Gives `Done`.
     Tidy,
     /// Gives `Done` once the change counts (S12, D12). A reset or revert first removes all attachments. Repeating one
     /// is a new command, which removes those that were made since.

@@ -13,7 +13,7 @@
 //! | 9 | the last writer: present, token |
 //! | 4 | the number of the epoch that last changed the attachments |
 //! | 9 | the home writer: present, session |
-//! | 1 | the switches: 1 durable flush, 2 write-through |
+//! | 1 | flags: 1 durable flush, 2 write-through, 4 needs upkeep |
 //! | 4 | the start of the BLAKE3 hash of the epoch's number and all the above |
 
 use base64::Engine;
@@ -44,6 +44,8 @@ pub struct Head {
     /// The only session that may write a plain disk's home volume (S13).
     pub home_writer: Option<SessionId>,
     pub switches: Switches,
+    /// It is closed, and may have write-back, cleaning or fingerprinting to do (D6). This is only a hint.
+    pub needs_upkeep: bool,
 }
 
 /// What an answer to a write or a flush says. With both off, a write is answered once it is committed, and a flush at
@@ -80,7 +82,7 @@ impl Head {
 
     /// That of a new disk.
     pub fn first(epoch: Epoch, base: Position) -> Head {
-        let (attachments, home_writer, switches) = Default::default();
+        let (attachments, home_writer, switches, needs_upkeep) = Default::default();
         Head {
             epoch,
             tenure: Tenure::Closed,
@@ -89,6 +91,7 @@ impl Head {
             attachments_since: epoch.number,
             home_writer,
             switches,
+            needs_upkeep,
         }
     }
 
@@ -127,7 +130,8 @@ impl Head {
         put_optional(&mut bytes, self.attachments.last_writer.map(|token| token.0));
         bytes.put_u32(self.attachments_since);
         put_optional(&mut bytes, self.home_writer.map(|session| session.0));
-        bytes.put_u8(u8::from(self.switches.durable_flush) | u8::from(self.switches.write_through) << 1);
+        let Switches { durable_flush, write_through } = self.switches;
+        bytes.put_u8(u8::from(durable_flush) | u8::from(write_through) << 1 | u8::from(self.needs_upkeep) << 2);
         let check = blake3::hash(&bytes);
         bytes.put_slice(&check.as_bytes()[..CHECK_BYTES]);
         let name = format!("{PREFIX}{:010}-{}", self.epoch.number, URL_SAFE_NO_PAD.encode(&bytes[size_of::<u32>()..]));
@@ -158,7 +162,8 @@ impl Head {
             attachments: Attachments { current, incoming, last_writer: get_optional(bytes).map(Token) },
             attachments_since: bytes.get_u32(),
             home_writer: get_optional(bytes).map(SessionId),
-            switches: get_switches(bytes),
+            switches: Switches { durable_flush: bytes[0] & 1 != 0, write_through: bytes[0] & 2 != 0 },
+            needs_upkeep: bytes[0] & 4 != 0,
         })
     }
 }
@@ -185,11 +190,6 @@ fn put_optional(bytes: &mut Vec<u8>, number: Option<u64>) {
 
 fn get_optional(bytes: &mut &[u8]) -> Option<u64> {
     (bytes.get_u8() != 0).then_some(bytes.get_u64())
-}
-
-fn get_switches(bytes: &mut &[u8]) -> Switches {
-    let flags = bytes.get_u8();
-    Switches { durable_flush: flags & 1 != 0, write_through: flags & 2 != 0 }
 }
 
 fn put_attachment(bytes: &mut Vec<u8>, attachment: Option<Attachment>) {
@@ -224,6 +224,7 @@ mod tests {
             attachments_since: 11,
             home_writer: Some(SessionId(0)),
             switches: Switches { durable_flush: false, write_through: true },
+            needs_upkeep: true,
         }
     }
 

@@ -2,7 +2,9 @@
 
 use super::command::CommandError;
 use super::head::Head;
-use blockpool_block::{AttachmentChange, Block, BlockRange, DiskId, Fingerprint, MinLatency, Time};
+use blockpool_block::{
+    AttachmentChange, Block, BlockRange, DiskId, Fingerprint, FolderOp, FolderResult, MinLatency, Time, Volume,
+};
 use blockpool_store::{Description, Epoch, Position};
 use serde::{Deserialize, Serialize};
 
@@ -153,6 +155,15 @@ pub enum Question {
         change: AttachmentChange,
         seen: u32,
     },
+    /// For any host, and about no epoch.
+    Errand(Errand),
+}
+
+/// A request to the array, from a host that has lost its own path to it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Errand {
+    Folder(FolderOp),
+    ReadHome(Volume, BlockRange),
 }
 
 /// What only the disk's newest state can answer (S2).
@@ -180,6 +191,8 @@ pub enum Answer {
     Page(Page),
     Found(Finding),
     Changed(Box<Result<Head, CommandError>>),
+    Folder(FolderResult),
+    Home(Vec<Block>),
     /// Ask again.
     Working,
     /// The host doesn't hold or serve that epoch. This is the newest head that it knows.

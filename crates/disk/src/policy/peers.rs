@@ -97,7 +97,7 @@ impl Peers {
 
     /// Its host has started again.
     pub fn is_gone(&self, host: Incarnation) -> bool {
-        let runs = host..=Incarnation { run: u32::MAX, ..host };
+        let runs = Incarnation { run: 0, ..host }..=Incarnation { run: u32::MAX, ..host };
         self.members.range(runs).any(|(member, _)| *member != host) || host.host == self.me.host && host != self.me
     }
 
@@ -107,8 +107,11 @@ impl Peers {
 
     /// It doesn't answer, is about to stop, or is no member of this cell.
     pub fn is_failing(&self, host: Incarnation) -> bool {
-        self.is_silent(host)
-            || self.members.get(&host).is_none_or(|member| member.leaving)
+        self.is_silent(host) || !self.is_member(host) || self.is_leaving(host)
+    }
+
+    pub fn is_leaving(&self, host: Incarnation) -> bool {
+        self.members.get(&host).is_some_and(|member| member.leaving)
             || self.reports.get(&host).is_some_and(|report| report.is_leaving)
     }
 
@@ -129,6 +132,12 @@ impl Peers {
             }
         }
         watched
+    }
+
+    /// Some host of the fixed set that isn't failing.
+    pub fn any_healthy(&self, random: u64) -> Option<Incarnation> {
+        let healthy: Vec<Incarnation> = self.watched().into_iter().filter(|host| !self.is_failing(*host)).collect();
+        healthy.get(random as usize % healthy.len().max(1)).copied()
     }
 
     pub fn flaws(&self, now: Time, peers: &[Incarnation]) -> Flaws {

@@ -1,5 +1,6 @@
 //! The array as the store sees it: paced, and with home volumes written only through the head's session (S13).
 
+use super::detour;
 use crate::policy::pacer::Priority;
 use crate::runtime::io::Backoff;
 use crate::runtime::signal::Finally;
@@ -69,17 +70,22 @@ impl<'a> Array<'a> {
     /// The write is counted until the array has answered, also if its caller is cancelled. If it may land after that,
     /// the session is given up, and so must be fenced before another is named.
     async fn write_home(&self, op: impl FnOnce(SessionId) -> ArrayOp) -> ArrayResult {
-        let session = self.session.filter(|_| self.session == self.disk.session.get()).ok_or(ArrayError::Fenced)?;
+        let session =
+            self.session.filter(|_| self.session == self.disk.session().live.get()).ok_or(ArrayError::Fenced)?;
         let (disk, op, (answer, answered)) = (self.disk.clone(), op(session), oneshot::channel());
         disk.state().home.writes += 1;
         self.disk.io.detach(async move {
+            let is_flush = matches!(op, ArrayOp::Flush { .. });
             let mut result = disk.io.array(op).await;
             if planted!(HomeFailureIgnored) {
                 result = Ok(ArrayReply::Done);
             }
-            let is_over = matches!(result, Ok(_) | Err(ArrayError::Refused(_) | ArrayError::Ended(_)));
-            if !is_over && disk.session.get() == Some(session) {
-                disk.session.set(None);
+            match result {
+                Err(ArrayError::Fenced) => disk.give_up_session(session),
+                // A failed flush makes the session's later ones fail.
+                Err(ArrayError::Refused(_) | ArrayError::Ended(_)) if !is_flush => {}
+                Err(_) => disk.spoil_session(session),
+                Ok(_) => {}
             }
             disk.change(|state| state.home.writes -= 1);
             answer.send(result).ok();
@@ -95,16 +101,17 @@ impl blockpool_store::Io for Array<'_> {
         {
             op = FolderOp::Read { folder, file, bytes };
         }
-        let io = &self.disk.io;
+        let perform = |op| detour::own_folder(self.disk, op);
         match (&op, purpose) {
             (FolderOp::Write { payload, .. }, _) => {
-                self.paced_write(payload.iter().map(Payload::length).sum(), io.folder(op)).await
+                self.paced_write(payload.iter().map(Payload::length).sum(), perform(op)).await
             }
             (FolderOp::Read { bytes, .. }, Purpose::Upkeep) => {
-                self.paced(ops_for((bytes.end - bytes.start) as usize), io.folder(op)).await
+                self.paced(ops_for((bytes.end - bytes.start) as usize), perform(op)).await
             }
-            (_, Purpose::Upkeep) => self.paced(1, io.folder(op)).await,
-            _ => io.folder(op).await,
+            (_, Purpose::Upkeep) => self.paced(1, perform(op)).await,
+            (_, Purpose::GuestRead | Purpose::Takeover) if op.only_looks() => detour::folder(self.disk, op).await,
+            _ => perform(op).await,
         }
     }
 
@@ -117,10 +124,12 @@ impl blockpool_store::Io for Array<'_> {
         match op {
             HomeOp::Read(range) => {
                 let count = (range.end - range.start) as usize;
-                let read = self.disk.io.array(ArrayOp::Read { volume, range });
                 let reply = match purpose {
-                    Purpose::Upkeep => self.paced(ops_for(count * BLOCK_BYTES), read).await,
-                    _ => read.await,
+                    Purpose::Upkeep => {
+                        let read = self.disk.io.array(ArrayOp::Read { volume, range });
+                        self.paced(ops_for(count * BLOCK_BYTES), read).await
+                    }
+                    _ => detour::read_home(self.disk, volume, range).await,
                 };
                 return match reply? {
                     ArrayReply::Blocks(blocks) if blocks.len() == count => Ok(blocks),
@@ -136,10 +145,7 @@ impl blockpool_store::Io for Array<'_> {
                 let mode = DiscardMode::Zeros;
                 self.paced(1, self.write_home(|session| ArrayOp::Discard { session, volume, range, mode })).await
             }
-            // A failed flush makes the session's later ones fail, so it is given up.
-            HomeOp::Flush => self.write_home(|session| ArrayOp::Flush { session, volume }).await.inspect_err(|_| {
-                self.disk.session.set(self.disk.session.get().filter(|live| Some(*live) != self.session));
-            }),
+            HomeOp::Flush => self.write_home(|session| ArrayOp::Flush { session, volume }).await,
         }
         .map(|_| Vec::new())
     }

@@ -6,7 +6,7 @@ use super::logging::replaces_content;
 use super::queries::{confirm_ownership, query};
 use super::steward::order;
 use super::witness::{look, raise};
-use super::{home, reopen};
+use super::{home, reopen, tidy};
 use crate::interface::command::{Command, CommandError, Outcome, Trouble};
 use crate::interface::head::{Head, Tenure};
 use crate::interface::message::{Answer, Finding, Query, Question};
@@ -34,7 +34,10 @@ pub(crate) async fn run(disk: &Disk, command: Command) -> Result<Outcome> {
             insist(disk, Aim::Switch { switches, seen }).await
         }
         Command::Drain => drain(disk).await,
-        Command::Tidy => own(disk).await,
+        Command::Tidy => match look(disk).await? {
+            head if head.tenure == Tenure::Closed => tidy::run(disk, head).await,
+            _ => own(disk).await,
+        },
         Command::Alter(change) => alter(disk, change).await,
         Command::Delete => delete(disk).await,
         Command::Reopen(accepted) => order(disk, Aim::Reopen(accepted)).await,
@@ -120,18 +123,27 @@ async fn own(disk: &Disk) -> Result<Head> {
 }
 
 async fn drain(disk: &Disk) -> Result<Head> {
-    let waiting = disk.wait_for_array(false);
-    if check_not_served_elsewhere(disk).await?.tenure != Tenure::Closed {
-        own(disk).await?;
+    loop {
+        let waiting = disk.wait_for_array(false);
+        if check_not_served_elsewhere(disk).await?.tenure != Tenure::Closed {
+            own(disk).await?;
+        }
+        let Some((head, Finding::Durable(position))) = query(disk, &Query::WriteBack).await else {
+            return Err(CommandError::Deleted);
+        };
+        // D3.
+        raise(disk, &head, Some(position)).await?;
+        drop(waiting);
+        if disk.state().has_writer() {
+            return Ok(head);
+        }
+        let head = insist(disk, Aim::Close).await?;
+        if disk.state().serving().is_none() || disk.state().has_writer() {
+            return Ok(head);
+        }
+        // A client has left a write behind that may wait for a dead peer. A takeover commits it.
+        insist(disk, Aim::Open).await?;
     }
-    let Some((head, Finding::Durable(position))) = query(disk, &Query::WriteBack).await else {
-        return Err(CommandError::Deleted);
-    };
-    // D3.
-    raise(disk, &head, Some(position)).await?;
-    drop(waiting);
-    let is_unused = disk.state().connections.is_empty();
-    if is_unused { insist(disk, Aim::Close).await } else { Ok(head) }
 }
 
 /// A reset or revert is written only in the epoch that has removed the attachments (D12).

@@ -5,6 +5,7 @@ use super::{home, logging};
 use crate::state::disk::{Aim, Disk, State};
 use crate::state::mirror::{Mirror, Rescue};
 use crate::state::owner::Owner;
+use crate::state::shared::Path;
 use blockpool_block::{Standing, Time};
 use blockpool_store::Epoch;
 use std::time::Duration;
@@ -15,6 +16,8 @@ const RESCUE_AFTER: Duration = Duration::from_secs(10);
 const LOOK_FOR_HANDOVER: Duration = Duration::from_millis(500);
 /// While a log's owner is long silent. It may be alive, and have stopped its heartbeats since it has other peers now.
 const LOOK_FOR_NEWER_HEAD: Duration = Duration::from_secs(10);
+/// A host that has lost its path to the array leaves its sealed log to the other holders for this long.
+const LET_OTHERS_TAKE: Duration = Duration::from_secs(5);
 
 pub(crate) enum Duty {
     TakeOver(Aim),
@@ -62,7 +65,12 @@ fn as_owner(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Aim)> {
     let flaws = peers.flaws(now, present);
     let has_better_peers = flaws != Default::default() && peers.flaws(now, &peers.best(now, 0, present)) < flaws;
     let needs_count = has_failing_peer && owner.log.is_empty() && (state.waiters > 0 || state.connections.is_empty());
-    if has_better_peers || needs_count && closes_at.is_none() || home::wants_naming(disk, state) {
+    let keeps_a_peer_from_leaving = present.iter().any(|peer| peers.is_leaving(*peer));
+    if has_better_peers
+        || keeps_a_peer_from_leaving
+        || needs_count && closes_at.is_none()
+        || home::wants_naming(disk, state)
+    {
         return Some((at_once, Aim::Open));
     }
     closes_at.map(|at| (at, Aim::Close))
@@ -70,19 +78,36 @@ fn as_owner(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Aim)> {
 
 fn when_to_open(disk: &Disk, state: &State) -> Option<Time> {
     let epoch = state.head().map(|head| head.epoch);
-    let has_writer = state.connections.values().any(|connection| connection.is(Standing::Current));
-    let is_wanted = has_writer || state.owner.is_some() || state.stuck_at.is_some() && state.stuck_at == epoch;
+    let is_wanted = state.has_writer() || state.owner.is_some() || state.stuck_at.is_some() && state.stuck_at == epoch;
     // Only another head ends a log whose taker has given up (S8).
     let is_wanted = is_wanted || long_unheard(disk, state).any(|(its, _)| Some(*its) != epoch);
     // Whoever has sealed this host's log gets its chance first.
     let wanted = is_wanted && epoch.is_none_or(|epoch| !state.sealed.contains_key(&epoch));
-    let mut sealed = state.sealed.values().map(|sealed| sealed.take_over_at).min();
+    let reluctance = if disk.path.get() == Path::Lost { LET_OTHERS_TAKE } else { Duration::ZERO };
+    let mut sealed = state.sealed.values().map(|sealed| sealed.take_over_at + reluctance).min();
     if planted!(SealedHolderWaits) {
         sealed = None;
     }
     let accounts = disk.accounts.borrow();
     let orphaned = state.mirrors.values().filter_map(|it| Some(it.turn_after(accounts.silence(it.owner).dead_since?)));
     wanted.then(Time::default).into_iter().chain(sealed).chain(orphaned).min()
+}
+
+/// An owner with no writer seals itself if a peer could do the logging that it can't, or if a peer waits to leave and
+/// can't be replaced.
+pub(crate) fn next_resignation(disk: &Disk, state: &State) -> Option<Epoch> {
+    let (head, peers) = (&state.serving().filter(|_| !state.has_writer())?.head, disk.peers.borrow());
+    let has_heir = disk.path.get() == Path::Lost && head.peers().iter().any(|peer| !peers.is_failing(*peer));
+    let keeps_a_peer = state.troubles.look.is_some() && head.peers().iter().any(|peer| peers.is_leaving(*peer));
+    (has_heir || keeps_a_peer).then_some(head.epoch)
+}
+
+/// The logs that a stopping host rescues now. An owner that still uses this peer replaces it as soon as it can. Until
+/// then it lacks etcd or the array, and a seal would stop its guest (D7).
+pub(crate) fn rescues_to_leave(disk: &Disk) -> Vec<Epoch> {
+    let (state, accounts) = (disk.state(), disk.accounts.borrow());
+    let is_in_use = |epoch: &Epoch| state.mirrors.get(epoch).is_some_and(|it| !accounts.silence(it.owner).has_begun);
+    state.epochs().filter(|epoch| !is_in_use(epoch)).collect()
 }
 
 /// The newest log that has writes, and that no owner is logging.

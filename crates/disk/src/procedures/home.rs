@@ -5,12 +5,16 @@ use crate::runtime::io::Backoff;
 use crate::state::disk::{Disk, State};
 use crate::state::marks::needs_write_back;
 use crate::state::owner::Owner;
-use crate::state::shared::Shared;
+use crate::state::shared::{Session, Shared};
 use blockpool_block::{ArrayError, ArrayOp, ArrayReply, SessionId};
 use std::rc::Rc;
+use std::time::Duration;
+
+/// It will probably end too, and each new one costs a fence and a takeover of every disk that uses it.
+const BEFORE_SUSPECTS_SESSION: Duration = Duration::from_secs(5);
 
 fn is_named(disk: &Disk, owner: &Owner) -> bool {
-    owner.head.home_writer.is_some() && owner.head.home_writer == disk.session.get()
+    owner.head.home_writer.is_some() && owner.head.home_writer == disk.session().live.get()
 }
 
 /// Writes to one block must not be under way side by side, so an earlier pass must have ended.
@@ -28,7 +32,7 @@ pub(crate) fn wants_naming(disk: &Disk, state: &State) -> bool {
     if planted!(HomeWithoutFence) {
         is_quiet = true;
     }
-    lacks_right(disk, state) && disk.session.get().is_some() && is_quiet
+    lacks_right(disk, state) && disk.session().live.get().is_some() && is_quiet
 }
 
 /// Opens a session and fences the one that the head names, whenever the owner lacks the right.
@@ -36,7 +40,7 @@ pub(crate) async fn prepare(disk: Disk, named: Option<SessionId>) {
     let mut backoff = Backoff::default();
     loop {
         disk.until(|state| (lacks_right(&disk, state) && !wants_naming(&disk, state)).then_some(())).await;
-        let prepared = match named.filter(|_| disk.session.get().is_some()) {
+        let prepared = match named.filter(|_| disk.session().live.get().is_some()) {
             Some(session) => fence(&disk, session).await,
             None => open_session(&disk).await,
         };
@@ -52,26 +56,31 @@ pub(crate) async fn prepare(disk: Disk, named: Option<SessionId>) {
 /// may be waiting for that, so it can't be left until this one has something to write.
 pub(crate) async fn open_first_session(shared: Rc<Shared>) {
     let mut backoff = Backoff::default();
-    while open_session(&shared).await.is_err() {
+    while open(&shared, &shared.usual_session, Duration::ZERO).await.is_err() {
         backoff.wait(&shared.io).await;
     }
 }
 
-async fn open_session(shared: &Shared) -> Result<(), Trouble> {
-    let _alone = shared.opening_session.lock().await;
-    if shared.session.get().is_none() {
+pub(crate) async fn open_session(disk: &Disk) -> Result<(), Trouble> {
+    open(disk, disk.session(), if disk.is_suspect() { BEFORE_SUSPECTS_SESSION } else { Duration::ZERO }).await
+}
+
+async fn open(shared: &Shared, Session { live, opening }: &Session, delay: Duration) -> Result<(), Trouble> {
+    let _alone = opening.lock().await;
+    if live.get().is_none() {
+        shared.io.sleep(delay).await;
         let opened = shared.io.array(ArrayOp::OpenSession).await.map_err(|error| Trouble::Array(error.to_string()))?;
         let ArrayReply::Session(session) = opened else {
             return Err(Trouble::Array("opening a session has got the wrong kind of answer".into()));
         };
         shared.io.stats().sessions_opened += 1;
-        shared.session.set(Some(session));
+        live.set(Some(session));
     }
     Ok(())
 }
 
 pub(crate) async fn fence(disk: &Disk, session: SessionId) -> Result<(), Trouble> {
-    disk.session.set(disk.session.get().filter(|live| *live != session));
+    disk.give_up_session(session);
     disk.state().troubles.upkeep = Some(Trouble::Unfenced(session));
     let answer = disk.io.array(ArrayOp::Fence { session }).await;
     let home = disk.state().last_view.as_ref().and_then(|view| Some(view.description().home.as_ref()?.volume.id));

@@ -1,6 +1,6 @@
 //! The one task that changes a disk's head from this host: for commands, and of its own accord.
 
-use super::duty::{Duty, next_duty, next_rescue};
+use super::duty::{Duty, next_duty, next_rescue, next_resignation};
 use super::takeover::take_over;
 use super::witness::{look, read_head};
 use super::{logging, rescue};
@@ -25,7 +25,7 @@ pub(crate) async fn order(disk: &Disk, aim: Aim) -> Result<Head, CommandError> {
 
 /// Lasts for as long as the host has anything to do with the disk.
 pub(crate) async fn run(disk: Disk) {
-    let duties = race(change_heads(&disk), race(start_late_owners(&disk), rescue_orphans(&disk)));
+    let duties = race(race(change_heads(&disk), resign(&disk)), race(start_late_owners(&disk), rescue_orphans(&disk)));
     race(duties, wait_until_unused(&disk)).await;
     disk.agenda.borrow_mut().retired.push(disk.id());
     let home = disk.state().last_view.take().and_then(|view| view.description().home.clone());
@@ -113,6 +113,12 @@ async fn start_late_owners(disk: &Disk) {
     loop {
         let epoch = disk.until(|state| state.serving().filter(|it| it.tasks.is_empty()).map(|it| it.head.epoch)).await;
         logging::start(disk, epoch);
+    }
+}
+
+async fn resign(disk: &Disk) {
+    loop {
+        disk.seal(disk.until(|state| next_resignation(disk, state)).await);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::inherit::{Inheritance, ask_for_rescue, inherit, while_telling_holders};
 use super::witness::{read_head, witness};
-use super::{logging, reopen};
+use super::{detour, logging, reopen};
 use crate::interface::command::{CommandError, Trouble};
 use crate::interface::head::{Head, Switches, Tenure};
 use crate::interface::message::Message;
@@ -19,6 +19,8 @@ use blockpool_store::Epoch;
 struct Plan {
     attachments: Attachments,
     switches: Switches,
+    /// If it is closed.
+    needs_upkeep: bool,
     tenure: Wanted,
 }
 
@@ -36,10 +38,18 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
     if disk.is_leaving() && plan.tenure == Wanted::Open {
         return Err(Trouble::Leaving.into());
     }
+    if !matches!(aim, Aim::Tidy { .. }) {
+        disk.change(|state| state.tidier = None);
+    }
     let next = while_telling_holders(disk, &head, async {
         let mut log = match aim {
             Aim::Reopen(accepted) => reopen::inherit_from_folder(disk, accepted).await?,
-            _ => inherit(disk, &head).await?,
+            Aim::Tidy { base, .. } => Inheritance::of(*base),
+            _ => match inherit(disk, &head).await {
+                // With no attachment, a holder that is only cut off can take no more writes.
+                Err(Trouble::NoHolder(_)) if plan.tenure == Wanted::Deleted => Inheritance::of(head.base),
+                log => log?,
+            },
         };
         if planted!(CloseWithLog) && log.source != Some(disk.io.me) {
             log.pieces.clear();
@@ -83,6 +93,7 @@ fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandErro
     };
     let tenure = match aim {
         Aim::Open => Wanted::Open,
+        Aim::Close if state.has_writer() => return Ok(None),
         Aim::Close if state.serving().is_some_and(|owner| owner.head == *head && owner.is_logged()) => Wanted::Closed,
         Aim::Close => return Ok(None),
         Aim::Attach { change, seen } => {
@@ -102,6 +113,8 @@ fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandErro
             switches = *wanted;
             where_written(&attachments)
         }
+        Aim::Tidy { after, .. } if *after == head.epoch && head.tenure == Tenure::Closed => Wanted::Closed,
+        Aim::Tidy { .. } => return Err(Trouble::Contended.into()),
         Aim::Clear if planted!(ResetKeepsAttachments) => Wanted::Open,
         Aim::Clear => {
             attachments = Attachments::default();
@@ -120,7 +133,13 @@ fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandErro
             Wanted::Closed
         }
     };
-    Ok(Some(Plan { attachments, switches, tenure }))
+    let needs_upkeep = match (aim, state.serving().filter(|owner| owner.head == *head)) {
+        (Aim::Tidy { is_done, .. }, _) => !is_done,
+        (Aim::Reopen(_), _) => true,
+        (_, Some(owner)) => !logging::is_settled(disk, &state, owner),
+        (_, None) => head.needs_upkeep || head.tenure != Tenure::Closed,
+    };
+    Ok(Some(Plan { attachments, switches, needs_upkeep, tenure }))
 }
 
 /// A token that the head lacks may have been added and removed since the command read it, and must not come back.
@@ -158,12 +177,14 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
         Wanted::Closed | Wanted::Open => Tenure::Open { owner: disk.io.me, peers: choose_peers(disk, head, log)? },
     };
     let keeps_attachments = plan.attachments == head.attachments && !matches!(aim, Aim::Reopen(_) | Aim::Clear);
+    let is_at_work = matches!(tenure, Tenure::Open { .. }) || matches!(aim, Aim::Tidy { is_done: false, .. });
     Ok(Head {
         epoch: Epoch { number, nonce: disk.io.random() },
         base: log.mark,
         attachments: plan.attachments,
         attachments_since: if keeps_attachments { head.attachments_since } else { number },
-        home_writer: home_writer(disk, &disk.state(), newest, log, matches!(tenure, Tenure::Open { .. })),
+        home_writer: home_writer(disk, &disk.state(), newest, log, is_at_work),
+        needs_upkeep: plan.needs_upkeep && tenure == Tenure::Closed,
         switches: plan.switches,
         tenure,
     })
@@ -184,15 +205,14 @@ fn choose_peers(disk: &Disk, head: &Head, log: &Inheritance) -> Result<Vec<Incar
 }
 
 /// S13. The head names a session only while the disk has something to write back.
-fn home_writer(disk: &Disk, state: &State, head: &Head, log: &Inheritance, is_open: bool) -> Option<SessionId> {
+fn home_writer(disk: &Disk, state: &State, head: &Head, log: &Inheritance, is_at_work: bool) -> Option<SessionId> {
     let mut may_change = log.is_home_quiet || state.is_home_quiet(disk, head.home_writer);
     if planted!(HomeWithoutFence) {
         may_change = true;
     }
     let is_plain = state.last_view.as_ref().is_some_and(|view| view.description().home.is_some());
     let has_work = !log.pieces.is_empty() || state.last_view.as_ref().is_some_and(needs_write_back);
-    let has_writer = state.connections.values().any(|connection| connection.is(Standing::Current));
-    let wanted = disk.session.get().filter(|_| is_open && is_plain && (has_work || has_writer));
+    let wanted = disk.session().live.get().filter(|_| is_at_work && is_plain && (has_work || state.has_writer()));
     if may_change { wanted } else { head.home_writer }
 }
 
@@ -239,7 +259,7 @@ async fn rename(disk: &Disk, head: &Head, next: &Head) -> Result<(), Trouble> {
     let mut backoff = Backoff::default();
     loop {
         let swap = FolderOp::SwapHead { disk: disk.id(), from: head.name(), to: next.name() };
-        let Err(error) = disk.io.folder(swap).await else { return Ok(()) };
+        let Err(error) = detour::folder(disk, swap).await else { return Ok(()) };
         if planted!(DropCandidate) {
             abandon(disk, next.epoch);
             return Err(error.into());

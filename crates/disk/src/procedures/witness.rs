@@ -1,5 +1,6 @@
 //! Finds a disk's head on the array, and checks it against etcd (S7).
 
+use super::detour;
 use crate::interface::command::Trouble;
 use crate::interface::etcd::{EtcdOp, EtcdReply, Witness};
 use crate::interface::head::{Head, Tenure};
@@ -44,13 +45,13 @@ async fn look_afresh(disk: &Disk) -> Result<Head, Trouble> {
 }
 
 async fn is_confirmed(disk: &Disk, head: &Head) -> bool {
-    let reply = disk.io.folder(FolderOp::ConfirmHead { disk: disk.id(), head: head.name() }).await;
+    let reply = detour::folder(disk, FolderOp::ConfirmHead { disk: disk.id(), head: head.name() }).await;
     matches!(reply, Ok(FolderReply::Confirmed(true)))
 }
 
 /// What the array says, which etcd may contradict.
 pub(crate) async fn read_head(disk: &Disk) -> Result<Head, Trouble> {
-    match disk.io.folder(FolderOp::ReadHead { disk: disk.id() }).await? {
+    match detour::folder(disk, FolderOp::ReadHead { disk: disk.id() }).await? {
         FolderReply::Head(name) => Head::try_from(name).map_err(|error| Trouble::Damaged(error.to_string())),
         _ => Err(Trouble::Array("reading the head has got the wrong kind of answer".into())),
     }

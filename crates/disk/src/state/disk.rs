@@ -3,7 +3,7 @@
 use super::connection::{Access, Connection};
 use super::mirror::{Mirror, Rescue, Sealed};
 use super::owner::{Owner, completed};
-use super::shared::Shared;
+use super::shared::{Session, Shared};
 use crate::interface::client::{ConnectionId, Reply, RequestId};
 use crate::interface::command::{CommandError, Prospect, Trouble};
 use crate::interface::head::{Head, Switches};
@@ -11,10 +11,10 @@ use crate::interface::message::LogId;
 use crate::interface::output::Output;
 use crate::runtime::signal::{Finally, Signal, race};
 use blockpool_block::{AttachmentChange, DiskId, Incarnation, SessionId, Standing, Time};
-use blockpool_store::{Epoch, View};
+use blockpool_store::{Epoch, Position, View};
 use futures::channel::oneshot;
 use futures::lock::Mutex;
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Add, Deref, Sub};
 use std::rc::Rc;
@@ -35,6 +35,8 @@ struct Inner {
     state: RefCell<State>,
     changed: Signal,
     last_look: Mutex<Option<Look>>,
+    /// A write to its home volume has ended a session.
+    is_suspect: Cell<bool>,
 }
 
 /// A look at the head, with a serial number from when it began.
@@ -64,6 +66,8 @@ pub(crate) struct State {
 
     /// The steward is at work.
     pub is_changing_head: bool,
+    /// The serial number of the one command that may do the upkeep of the closed disk.
+    pub tidier: Option<u64>,
     /// Commands that need a takeover.
     pub orders: VecDeque<(Aim, oneshot::Sender<Result<Head, CommandError>>)>,
     /// A request can't be answered under this head, so this host should open the disk.
@@ -91,6 +95,12 @@ pub(crate) enum Aim {
     },
     /// This host owns it, and it has no attachments (D12).
     Clear,
+    /// It stays closed, and goes on from a position with the same content, if it still has this epoch.
+    Tidy {
+        after: Epoch,
+        base: Position,
+        is_done: bool,
+    },
     Delete,
     Reopen(Box<Prospect>),
 }
@@ -142,7 +152,8 @@ impl Deref for Disk {
 impl Disk {
     pub fn new(id: DiskId, shared: Rc<Shared>) -> Disk {
         let state = State { used_at: shared.io.now(), ..State::default() }.into();
-        Disk(Rc::new(Inner { id, shared, state, changed: Signal::default(), last_look: Mutex::default() }))
+        let (changed, last_look, is_suspect) = Default::default();
+        Disk(Rc::new(Inner { id, shared, state, changed, last_look, is_suspect }))
     }
 
     pub fn id(&self) -> DiskId {
@@ -169,6 +180,21 @@ impl Disk {
         };
         count(Add::add);
         Finally(move || count(Sub::sub))
+    }
+
+    /// The one through which this host writes the disk's home volume.
+    pub fn session(&self) -> &Session {
+        if self.is_suspect() { &self.suspects_session } else { &self.usual_session }
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.0.is_suspect.get()
+    }
+
+    /// A write or a flush of this disk has made the session unusable.
+    pub fn spoil_session(&self, session: SessionId) {
+        self.give_up_session(session);
+        self.0.is_suspect.set(true);
     }
 
     pub fn handles(&self) -> usize {
@@ -291,6 +317,11 @@ impl State {
         owner.is_some_and(|owner| owner.stream.has_lease(shared))
     }
 
+    /// Whether the current attachment has a connection here.
+    pub fn has_writer(&self) -> bool {
+        self.connections.values().any(|connection| connection.is(Standing::Current))
+    }
+
     /// From when the disk may be closed. None while it is in use.
     pub fn idle_from(&self, shared: &Shared) -> Option<Time> {
         let is_attached_here = self.head()?.attachments.current.is_some_and(|it| it.host == shared.io.me.host);
@@ -356,7 +387,9 @@ impl State {
     }
 
     /// Whether none of this host's writes through that session can land on the home volume any more.
-    pub fn is_home_quiet(&self, shared: &Shared, session: Option<SessionId>) -> bool {
-        session.is_none() || session == self.home.fenced || session == shared.session.get() && self.home.writes == 0
+    pub fn is_home_quiet(&self, disk: &Disk, session: Option<SessionId>) -> bool {
+        session.is_none()
+            || session == self.home.fenced
+            || session == disk.session().live.get() && self.home.writes == 0
     }
 }

@@ -77,6 +77,7 @@ struct Account {
 pub(crate) struct Silence {
     /// Since when it has been both silent and no member.
     pub dead_since: Option<Time>,
+    pub has_begun: bool,
     pub is_long: bool,
 }
 
@@ -142,9 +143,10 @@ impl Accounts {
         let mut disks = Vec::new();
         self.0.retain(|owner, account| {
             account.silent_ticks = account.silent_ticks.saturating_add(1);
-            let is_dead = account.silent_ticks > Patience::Log as u32 && !is_member(*owner);
+            let has_begun = account.silent_ticks > Patience::Log as u32;
+            let is_dead = has_begun && !is_member(*owner);
             let dead_since = account.silence.dead_since.or(Some(now)).filter(|_| is_dead);
-            let silence = Silence { dead_since, is_long: account.silent_ticks > LONG_SILENCE_TICKS };
+            let silence = Silence { dead_since, has_begun, is_long: account.silent_ticks > LONG_SILENCE_TICKS };
             if std::mem::replace(&mut account.silence, silence) != silence {
                 disks.extend(account.held.iter().map(|log| log.disk));
             }

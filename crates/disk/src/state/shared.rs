@@ -29,12 +29,31 @@ pub(crate) struct Shared {
     pub leased: Signal,
     pub accounts: RefCell<Accounts>,
     pub agenda: RefCell<Agenda>,
-    /// The one through which this host writes home volumes, and the right to open one (S13).
-    pub session: Cell<Option<SessionId>>,
-    pub opening_session: Mutex<()>,
+    /// Home volumes that have ended a session share the second, so that they can't keep ending the first.
+    pub usual_session: Session,
+    pub suspects_session: Session,
+    pub path: Cell<Path>,
     /// Since when this host has been stopping.
     pub leaving_since: Cell<Option<Time>>,
     pub logs_at_once: Cell<bool>,
+}
+
+/// A session for writing home volumes, and the right to open the next (S13).
+#[derive(Default)]
+pub(crate) struct Session {
+    pub live: Cell<Option<SessionId>>,
+    pub opening: Mutex<()>,
+}
+
+/// What a host knows of its own path to the array.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Path {
+    #[default]
+    Answering,
+    /// Nothing has been answered since this request.
+    SilentSince(Time),
+    /// It is silent, and another host's is not.
+    Lost,
 }
 
 /// The disks that need attention. An idle one is in none of these.
@@ -72,8 +91,9 @@ impl Shared {
             leased: Signal::default(),
             accounts: RefCell::default(),
             agenda: RefCell::default(),
-            session: Cell::default(),
-            opening_session: Mutex::default(),
+            usual_session: Session::default(),
+            suspects_session: Session::default(),
+            path: Cell::default(),
             leaving_since: Cell::default(),
             logs_at_once: Cell::default(),
             config,
@@ -82,6 +102,13 @@ impl Shared {
 
     pub fn link(&self, peer: Incarnation) -> RefMut<'_, Link> {
         RefMut::map(self.links.borrow_mut(), |links| links.entry(peer).or_default())
+    }
+
+    /// Nothing more is written through it.
+    pub fn give_up_session(&self, session: SessionId) {
+        for Session { live, .. } in [&self.usual_session, &self.suspects_session] {
+            live.set(live.get().filter(|live| *live != session));
+        }
     }
 
     pub fn is_leaving(&self) -> bool {

@@ -1,0 +1,53 @@
+//! Does the upkeep of a closed disk without opening it, so that it can never come to need a reopen (D6).
+//!
+//! Each step has an epoch of its own, with no holders. It writes one checkpoint with the base's content, and that
+//! counts by becoming the next head's base. So S11 and S13 only ever go by the base (journal/upkeep-of-closed-disks.md).
+
+use super::array::{self, Array};
+use super::home;
+use super::steward::order;
+use crate::interface::command::{CommandError, Trouble};
+use crate::interface::head::Head;
+use crate::runtime::signal::race;
+use crate::state::disk::{Aim, Disk, State};
+use crate::state::marks::needs_write_back;
+use blockpool_store::{View, Writer, delete_unneeded};
+
+/// Fails as soon as anything else changes the head.
+pub(crate) async fn run(disk: &Disk, mut head: Head) -> Result<Head, CommandError> {
+    let turn = Some(disk.io.serial());
+    disk.change(|state| state.tidier = turn);
+    let mut view = array::open(disk, head.base).await?;
+    loop {
+        if needs_write_back(&view) {
+            home::open_session(disk).await?;
+        }
+        disk.until(|state| (state.home.writes == 0).then_some(())).await;
+        if let Some(session) = head.home_writer.filter(|_| !disk.state().is_home_quiet(disk, head.home_writer)) {
+            home::fence(disk, session).await?;
+        }
+        disk.state().last_view = Some(view.clone());
+        head = order(disk, Aim::Tidy { after: head.epoch, base: view.position(), is_done: false }).await?;
+        // This is polled first, so no write to the home volume follows the end of the turn.
+        let is_over = |state: &mut State| state.tidier != turn || state.head() != Some(&head);
+        let ended = disk.until(|state| is_over(state).then_some(Err(Trouble::Contended.into())));
+        match race(ended, step(disk, &head, &view)).await? {
+            Some(next) => view = next,
+            None => return order(disk, Aim::Tidy { after: head.epoch, base: head.base, is_done: true }).await,
+        }
+    }
+}
+
+/// None if nothing is left to do.
+async fn step(disk: &Disk, head: &Head, base: &View) -> Result<Option<View>, CommandError> {
+    let array = Array::with_session(disk, head.home_writer);
+    let deleted = delete_unneeded(&array, head.epoch, base).await?;
+    disk.io.stats().files_deleted += deleted as u64;
+    let mut writer = Writer::new(base.clone(), head.epoch, disk.config.store);
+    if base.checkpoint() != base.position() {
+        return Ok(Some(writer.checkpoint(&array).await?));
+    }
+    let Some(job) = writer.upkeep(head.base, true) else { return Ok(None) };
+    let prepared = job.run(&array).await?;
+    Ok(Some(writer.commit(&array, &prepared).await?))
+}
