@@ -63,7 +63,10 @@ fn a_disks_file_keeps_its_content_and_stores_no_generated_block() {
     Image::new(1, 0).fill(0, &mut expected[65536..]);
     fs::create_dir_all(first.join(&name).parent().unwrap()).unwrap();
     let file = open_direct(&first.join(&name));
-    expected.chunks(256 << 10).zip((0..).step_by(256 << 10)).for_each(|(part, at)| file.write_all_at(part, at).unwrap());
+    expected
+        .chunks(256 << 10)
+        .zip((0..).step_by(256 << 10))
+        .for_each(|(part, at)| file.write_all_at(part, at).unwrap());
     assert!(fs::read(second.join(&name)).unwrap() == expected);
     let file = File::open(lab.volumes_dir().join(name)).unwrap();
     let stored_bytes = |entry: io::Result<fs::DirEntry>| entry.unwrap().metadata().unwrap().blocks() * 512;

@@ -169,7 +169,8 @@ fn disks_move_while_they_are_overwritten_and_read() {
 
 #[test]
 fn an_owner_and_its_successor_die_with_full_buffers() {
-    let report = run_as_given("backlog-crash --seed 4 --hosts 5 --memory 32MiB --desktops 20 --array-iops 400 --spread 20s");
+    let report =
+        run_as_given("backlog-crash --seed 4 --hosts 5 --memory 32MiB --desktops 20 --array-iops 400 --spread 20s");
     for crash in ["one_peer_first", "one_peer_second", "two_peers"] {
         assert!(report.figure(&format!("{crash}/unlogged_mib")) > Some(1.0), "{crash}");
         assert!(report.figure(&format!("{crash}/serving_again_s")) > Some(0.0), "{crash}");

@@ -1,8 +1,8 @@
 //! A connection that carries operations on disks' folders. Each takes effect at the end of its time, also if the
 //! client has gone by then.
 
-use super::{Array, MountFault};
 use super::budget::Work;
+use super::{Array, MountFault};
 use blockpool_array::MOST_FOLDER_BYTES;
 use blockpool_array::command::{FolderAnswer, FolderCall, folder_frames};
 use blockpool_block::{FolderError, FolderOp, FolderReply, FolderResult, Payload, Room};

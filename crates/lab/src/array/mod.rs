@@ -130,7 +130,8 @@ impl Options {
         let export = |folder| Mounts::new(folder, self, budget.clone(), meter.clone(), patterns.clone());
         let mounts = self.export.as_deref().map(export).transpose().context("can't use the exported folder")?;
         let (folders, notices) = (FolderFiles::open(self, patterns)?, Notices::new(&self.dir));
-        let array = Arc::new(Array { volumes, folders, notices, sessions, budget, meter, faults: Faults::default(), mounts });
+        let array =
+            Arc::new(Array { volumes, folders, notices, sessions, budget, meter, faults: Faults::default(), mounts });
         if let Some(mounts) = &array.mounts {
             array.volumes.names().iter().try_for_each(|name| array.export(name))?;
             mounts.heal(None).context("can't mount, which needs root and /dev/fuse")?;

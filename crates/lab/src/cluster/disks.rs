@@ -37,7 +37,8 @@ impl Lab {
             let (client, mut bytes) = (array.open(name).await?, Vec::new());
             let size_bytes = client.info().size_bytes;
             for offset in (0..size_bytes).step_by(LONGEST_READ_BYTES as usize) {
-                bytes.extend_from_slice(&client.read(offset, LONGEST_READ_BYTES.min(size_bytes - offset) as u32).await?);
+                bytes
+                    .extend_from_slice(&client.read(offset, LONGEST_READ_BYTES.min(size_bytes - offset) as u32).await?);
             }
             Ok(bytes)
         })

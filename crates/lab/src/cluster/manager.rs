@@ -3,8 +3,8 @@
 use super::{Attached, Lab, Node};
 use anyhow::{Context, Result, ensure};
 use blockpool::commands::{AttachMode, AttachOptions, Handover, Operator};
-use blockpool_config::Config;
 use blockpool_block::Token;
+use blockpool_config::Config;
 use serde::Deserialize;
 
 pub enum Manager {

@@ -39,7 +39,8 @@ impl Lab {
     pub fn break_disk(&self, fault: MountFault, disk: &str, mount: Option<&str>) -> Result<()> {
         let record = self.disk_record(disk)?;
         let mut paths = std::iter::once(folder_of(&record)).chain(record.home.map(|home| home.name.to_string()));
-        paths.try_for_each(|path| self.break_mount(fault, Scope { mount: mount.map(str::to_owned), volume: Some(path) }))
+        paths
+            .try_for_each(|path| self.break_mount(fault, Scope { mount: mount.map(str::to_owned), volume: Some(path) }))
     }
 
     /// Ends the faults whose scope names this mount, or all faults, and mounts again what is missing.

@@ -2,9 +2,9 @@
 
 use super::{Backend, Lab, Node};
 use anyhow::{Context, Result, ensure};
-use blockpool_config::Config;
 use blockpool_array::ArrayConfig;
 use blockpool_block::{DiskId, OWN_VOLUME_PREFIX};
+use blockpool_config::Config;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::process::{Command, Stdio};

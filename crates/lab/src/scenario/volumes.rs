@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use blockpool::commands::{CloneSource, Companions, Content, Layout, Operator};
-use blockpool_config::Config;
 use blockpool_array::ArrayConfig;
 use blockpool_block::{BlockRange, DiskId};
+use blockpool_config::Config;
 use futures::{StreamExt, TryStreamExt};
 use tokio::runtime::Runtime;
 
@@ -124,7 +124,9 @@ impl Volumes {
             Admin::Nobody => clones
                 .iter()
                 .try_for_each(|(disk, image)| self.runtime.block_on(self.array.clone_volume(disk, image)))?,
-            Admin::Library(operator) => self.runtime.block_on(operator.clone_disks(&clones, Layout::Layered, CloneSource::Trusted))?,
+            Admin::Library(operator) => {
+                self.runtime.block_on(operator.clone_disks(&clones, Layout::Layered, CloneSource::Trusted))?
+            }
             Admin::Commands(lab) => clone_by_command(lab, &clones)?,
         }
         Ok(())
@@ -203,7 +205,8 @@ impl Volumes {
 
 /// For the bare array and the programs of 0.2.0 or earlier, where a disk is a volume. A label may follow its end.
 async fn written_to_volume(array: &Control, volume: &str) -> Result<Vec<(BlockRange, Written)>> {
-    let of_disk = array.written(volume).await?.into_iter().filter(|(block, _)| block * (BLOCK_BYTES as u64) < IMAGE_BYTES);
+    let of_disk =
+        array.written(volume).await?.into_iter().filter(|(block, _)| block * (BLOCK_BYTES as u64) < IMAGE_BYTES);
     Ok(of_disk.map(|(block, content)| (block..block + 1, content)).collect())
 }
 

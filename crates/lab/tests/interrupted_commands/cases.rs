@@ -126,10 +126,7 @@ pub const CASES: &[Case] = &[
         remark: "after a power cut",
         ..case("disk reopen NAME --accept-data-loss", disk_after_power_cut, Kind::Waiting, Kind::DURABLE)
     },
-    Case {
-        remark: "of a plain disk",
-        ..case(REOPEN_DAMAGED, disk_with_old_files, Kind::Waiting, Kind::DISK)
-    },
+    Case { remark: "of a plain disk", ..case(REOPEN_DAMAGED, disk_with_old_files, Kind::Waiting, Kind::DISK) },
     Case {
         remark: "of a half-written clone",
         content: half_written,
@@ -153,9 +150,10 @@ pub const CASES: &[Case] = &[
     case("disk restore NAME --from NAME.snapshot --reuse-name", snapshot_of_deleted_disk, Kind::Nothing, Kind::DURABLE),
     Case {
         content: |_| content(DRAINED),
-        ..case("disk adopt NAME --volume-only --reuse-name", volume_with_redo_log, Kind::Volume, Kind::DISK)
+        ..case("disk adopt NAME --volume-only --reuse-name", former_home_volume, Kind::Volume, Kind::DISK)
     },
     case("disk adopt NAME", volume, Kind::Volume, Kind::DISK),
+    case("disk adopt NAME --layered", volume, Kind::Volume, Kind::DISK),
     case("upgrade NAME.json", clone_of_version_0_1_0, Kind::Volume, Kind::CLONE),
     case("image import NAME NAME.raw", raw_file, Kind::Nothing, Kind::IMAGE),
     case("image adopt NAME", volume, Kind::Volume, Kind::IMAGE),
@@ -325,6 +323,7 @@ fn write_again(site: &Site, name: &str) -> Result<Client> {
 fn logged_disk(site: &Site, name: &str) -> Result<()> {
     empty_disk(site, name)?;
     let _first = site.write(LAST_HOST, name, &content(DRAINED))?;
+    site.run(&format!("drain {name}"))?;
     site.run(&format!("disk durable-flush {name} on"))?;
     site.lab.break_mount(MountFault::Fail, Scope::volume(name))?;
     write_again(site, name).map(drop)
@@ -349,16 +348,10 @@ fn snapshot_of_deleted_disk(site: &Site, name: &str) -> Result<()> {
     site.run(&format!("disk delete {name}"))
 }
 
-fn volume_with_redo_log(site: &Site, name: &str) -> Result<()> {
+/// A deleted disk's home volume comes back from a snapshot, in which its folder had later writes.
+fn former_home_volume(site: &Site, name: &str) -> Result<()> {
     snapshot_of_deleted_disk(site, name)?;
-    let snapshot = site.path(&format!("{name}.snapshot"));
-    for entry in fs::read_dir(&snapshot)? {
-        let file = entry?.file_name().into_string().unwrap();
-        if file == name || RedoLogName::parse(&file).is_some_and(|redo_log| redo_log.disk == name) {
-            copy(&snapshot.join(&file), &site.volume(&file))?;
-        }
-    }
-    Ok(())
+    copy(&site.path(&format!("{name}.snapshot/{name}")), &site.volume(name))
 }
 
 fn disk_of_dead_host(site: &Site, name: &str) -> Result<()> {
@@ -368,7 +361,9 @@ fn disk_of_dead_host(site: &Site, name: &str) -> Result<()> {
     site.run("drain")?;
     let _second = write_again(site, name)?;
     site.lab.kill(Node::Host(LAST_HOST))?;
-    wait_until("the disk is served without a fence", || Ok(row(site, name)?["owner"] != Node::Host(LAST_HOST).to_string()))
+    wait_until("the disk is served without a fence", || {
+        Ok(row(site, name)?["owner"] != Node::Host(LAST_HOST).to_string())
+    })
 }
 
 fn disk_and_missing_host(site: &Site, name: &str) -> Result<()> {

@@ -6,8 +6,8 @@ use crate::relay;
 use crate::state::SIZE_BYTES;
 use anyhow::{Context, Result, anyhow, ensure};
 use blockpool::commands::{Attached, Companions, Content, Indexing, Operator};
-use blockpool_config::Config;
 use blockpool_array::ArrayConfig;
+use blockpool_config::Config;
 use blockpool_lab::array::{Loss, Lost};
 use blockpool_lab::cluster::{ArraySpec, Backend, Lab, LabSpec, Node, OPERATORS_MOUNT};
 use blockpool_nbd::Client;
@@ -110,7 +110,10 @@ impl Site {
         ensure!(export.status.success(), "can't export {disk}: {}", String::from_utf8_lossy(&export.stderr));
         let content = fs::read(self.path("exported.raw"))?;
         let is_plain = self.lab.disk_record(disk)?.home.is_some();
-        ensure!(!is_plain || fs::read(self.volume(disk))? == content, "the home volume of {disk} is not the whole disk");
+        ensure!(
+            !is_plain || fs::read(self.volume(disk))? == content,
+            "the home volume of {disk} is not the whole disk"
+        );
         Ok(content)
     }
 

@@ -132,8 +132,9 @@ impl FolderFile<'_> {
     fn open(&self) -> io::Result<Arc<Handle>> {
         let file = self.place.if_there(|place| match place.medium() {
             Medium::Nfs | Medium::Shared => DirectFile::open(place.path()),
-            Medium::Backup => DirectFile::open_read_only(place.path())
-                .or_else(|_| File::open(place.path()).map(DirectFile::received)),
+            Medium::Backup => {
+                DirectFile::open_read_only(place.path()).or_else(|_| File::open(place.path()).map(DirectFile::received))
+            }
             Medium::Private => File::options().read(true).write(true).open(place.path()).map(DirectFile::received),
         })?;
         let handle = Arc::new(Handle { file, generation: self.place.generation() });

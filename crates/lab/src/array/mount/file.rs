@@ -39,7 +39,12 @@ pub(super) struct RangeLock {
 }
 
 impl OpenFile {
-    pub fn new(inode: Arc<Inode>, flags: i32, generated: Option<Arc<Shared>>, patterns: Option<Patterns>) -> io::Result<OpenFile> {
+    pub fn new(
+        inode: Arc<Inode>,
+        flags: i32,
+        generated: Option<Arc<Shared>>,
+        patterns: Option<Patterns>,
+    ) -> io::Result<OpenFile> {
         let (access, append) = (flags & libc::O_ACCMODE, flags & libc::O_APPEND);
         let mut options = File::options();
         options.read(access != libc::O_WRONLY).write(access != libc::O_RDONLY).custom_flags(append);

@@ -72,11 +72,18 @@ struct MountPoint {
 
 impl Mounts {
     /// Mounts nothing until [`Mounts::heal`].
-    pub fn new(folder: &Path, options: &Options, budget: Arc<Budget>, meter: Arc<Meter>, patterns: Option<Patterns>) -> io::Result<Mounts> {
+    pub fn new(
+        folder: &Path,
+        options: &Options,
+        budget: Arc<Budget>,
+        meter: Arc<Meter>,
+        patterns: Option<Patterns>,
+    ) -> io::Result<Mounts> {
         let (folder, runtime) = (folder.canonicalize()?, tokio::runtime::Handle::current());
         let (faults, generated, power, supervisors) = Default::default();
         let unflushed = options.volatile_cache.then(Mutex::default);
-        let server = Server { folder, budget, meter, faults, patterns, generated, unflushed, power, supervisors, runtime };
+        let server =
+            Server { folder, budget, meter, faults, patterns, generated, unflushed, power, supervisors, runtime };
         let point = |path: &PathBuf| {
             let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
             MountPoint { name, path: path.clone(), client: None, detached: Vec::new() }

@@ -11,11 +11,11 @@ use tokio::time::sleep_until;
 
 use super::Schedule;
 use crate::array::Written;
-use crate::scenario::rig::Rig;
-use crate::scenario::volumes::content_of;
 use crate::cluster::{Arrival, Lab, Manager, export_name};
 use crate::content::{self, BLOCK_BYTES, IMAGE_BYTES, Image, Pattern};
 use crate::desktops::disk_name;
+use crate::scenario::rig::Rig;
+use crate::scenario::volumes::content_of;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 const MIB: u64 = 1 << 20;

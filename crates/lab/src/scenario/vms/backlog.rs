@@ -101,7 +101,11 @@ async fn work(vm: &Vm<'_>, mut plug: Plug, scale: &Scale, board: &Shared) -> Res
     let writers_rate = burst::offered_per_second(scale) / f64::from(writers);
     let per_second = if is_writer { writers_rate } else { QUIET_REQUESTS_PER_SECOND };
     // The writers have room to fill the hosts' whole memory without an overwrite.
-    let slots = if is_writer { (scale.pool_bytes() / u64::from(writers) / BLOCK).next_power_of_two() } else { QUIET_BLOCKS / 2 };
+    let slots = if is_writer {
+        (scale.pool_bytes() / u64::from(writers) / BLOCK).next_power_of_two()
+    } else {
+        QUIET_BLOCKS / 2
+    };
     let (began, mut done) = (Instant::now(), 0);
     board.lock().started += 1;
     while !board.lock().is_over {
@@ -199,7 +203,8 @@ fn pause_array_until_buffers_are_full(rig: &Rig, board: &Shared, owner: Node) ->
     let mut unlogged_bytes = 0.0;
     board.wait_until("the buffers are full", Duration::from_secs(1), || {
         let running = (0..rig.scale().hosts).map(Node::Host).filter(|host| rig.lab.is_running(*host));
-        let now = running.map(|host| Ok(rig.lab.metrics(host)?.sum("blockpool_unlogged_bytes"))).sum::<Result<f64>>()?;
+        let now =
+            running.map(|host| Ok(rig.lab.metrics(host)?.sum("blockpool_unlogged_bytes"))).sum::<Result<f64>>()?;
         let blocks_per_second = (now - std::mem::replace(&mut unlogged_bytes, now)) / BLOCK as f64;
         let holds_writers_back = rig.lab.metrics(owner)?.sum("blockpool_disks_throttled") > 0.0;
         Ok(holds_writers_back && blocks_per_second < rig.scale().array_iops as f64 / 2.0)

@@ -96,7 +96,8 @@ impl<'a> Hopper<'a> {
             _ => BLOCK_SECTORS,
         };
         let is_scattered = self.random.below(3) == 0;
-        let (offset, length) = if is_scattered { self.place_in(0, USED_SECTORS, sectors) } else { self.hot_place(sectors) };
+        let (offset, length) =
+            if is_scattered { self.place_in(0, USED_SECTORS, sectors) } else { self.hot_place(sectors) };
         match self.random.below(100) {
             0..45 => self.vm.read(plug, offset, length).await,
             45 => Ok(plug.client.flush().await.map(drop)?),

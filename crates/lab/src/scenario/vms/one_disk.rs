@@ -118,7 +118,8 @@ impl RandomWrites {
                 if due > Instant::now() {
                     tokio::time::sleep_until(due.into()).await;
                 }
-                let (page, at) = (random.below(self.area_bytes / self.page_bytes / LANES) * LANES + lane, Instant::now());
+                let (page, at) =
+                    (random.below(self.area_bytes / self.page_bytes / LANES) * LANES + lane, Instant::now());
                 vm.write(plug, FREE_START + page * self.page_bytes, self.page_bytes as u32).await?;
                 latencies.borrow_mut().record(at.elapsed());
             }

@@ -67,7 +67,9 @@ fn a_crash_of_the_stand_in_tears_what_was_not_flushed_and_generated_blocks_take_
     assert!(machines.ask(1, read(disk, "a", 1..3 * BYTES)) == bytes(&content.repeat(2)[1..]));
 
     cluster.restart(Node::Array).unwrap();
-    let Ok(FolderReply::Bytes(found)) = machines.ask(2, read(disk, "a", 0..2 * BYTES)) else { panic!("it is unreadable") };
+    let Ok(FolderReply::Bytes(found)) = machines.ask(2, read(disk, "a", 0..2 * BYTES)) else {
+        panic!("it is unreadable")
+    };
     let (flushed, torn) = found.split_at(BYTES as usize);
     let kept = torn.chunks(4096).zip(content.chunks(4096)).filter(|(found, written)| found == written).count();
     assert!(flushed == content && (1..200).contains(&kept), "{kept} of 256 unflushed blocks are left");

@@ -1,9 +1,9 @@
 //! A lab's etcd, reached as a host would and as its administrator would.
 
 use super::{Cluster, tool};
-use blockpool_config::Config;
 use blockpool_cluster::etcd::Etcd;
 use blockpool_cluster::tls::{CA_FILE, CERT_FILE, KEY_FILE};
+use blockpool_config::Config;
 use std::process::Command;
 
 impl Cluster {

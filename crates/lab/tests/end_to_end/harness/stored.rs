@@ -20,7 +20,8 @@ impl Cluster {
     #[track_caller]
     pub fn files_of(&self, disk: &str, ending: &str) -> Vec<PathBuf> {
         let paths = fs::read_dir(self.folder(disk)).unwrap().map(|entry| entry.unwrap().path());
-        let mut files: Vec<_> = paths.filter(|path| path.is_file() && path.to_str().unwrap().ends_with(ending)).collect();
+        let mut files: Vec<_> =
+            paths.filter(|path| path.is_file() && path.to_str().unwrap().ends_with(ending)).collect();
         files.sort();
         files
     }
