@@ -260,7 +260,7 @@ async fn separate_names(array: &Array, entries: Vec<Entry>, problems: &mut Vec<S
         let is_contested = rivals.len() > 1;
         for rival in rivals.iter_mut().filter(|rival| is_contested && !has_the_file(rival)) {
             rival.rename(array).await?;
-            problems.push(format!("{name}: several had this name, and one is now {}", rival.manifest.volume()));
+            problems.push(format!("{name}: several had this name, and one is now {}", rival.manifest.name()));
         }
         separate.append(&mut rivals);
     }
