@@ -96,6 +96,7 @@ fn disk_cells(row: &DiskRow) -> [String; 12] {
     let or_dash = |cell: Option<String>| cell.filter(|cell| !cell.is_empty()).unwrap_or_else(|| "-".into());
     let notes = [
         (row.layout == Layout::Layered).then(|| "layered".to_owned()),
+        row.needs_upkeep.then(|| "upkeep pending".to_owned()),
         row.write_through.then(|| "write-through".to_owned()),
         row.durable_flush.then(|| "durable flush".to_owned()),
         row.trouble.clone().filter(|_| row.waits_for.is_empty() && row.unfenced.is_empty()),

@@ -14,7 +14,7 @@ use blockpool_disk::{Command, CommandError, Head, Outcome, Trouble};
 use std::io::IsTerminal;
 use std::mem::{Discriminant, discriminant};
 use std::time::{Duration, Instant};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// A host that takes this long to answer is asked what it waits for.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -26,6 +26,8 @@ const EXPLAIN_AFTER: Duration = Duration::from_secs(10);
 const UNREACHABLE_FOR_GOOD: Duration = Duration::from_secs(30);
 /// A VM's manager must get an answer. This outlasts a restart of a daemon, an election in etcd and a takeover in a row.
 const ATTACHED_WITHIN: Duration = Duration::from_secs(60);
+/// This machine's mount may hang, and a host may start meanwhile.
+const ALONE_WITHIN: Duration = Duration::from_secs(30);
 
 /// What a host has answered. It is never [`CommandError::OwnedBy`]. Only a `Delete` gets [`CommandError::Waits`], for a
 /// disk that no host can take over.
@@ -97,7 +99,11 @@ impl Errand<'_> {
                     Ok(verdict) => return Ok(verdict),
                     Err(setback) => setback,
                 },
-                Err(why) => Setback::Unsent(why),
+                Err(why) => match self.try_without_host().await {
+                    Ok(Some(head)) => return Ok(Ok(Outcome::Done(head))),
+                    Ok(None) => Setback::Unsent(why),
+                    Err(error) => Setback::Unsent(format!("{why}, and this machine can't do without one ({error:#})")),
+                },
             };
             let (verb, name) = (verb(&self.command), &self.disk.name);
             match setback {
@@ -124,6 +130,11 @@ impl Errand<'_> {
             sleep(pause).await;
             (pause, turn) = (LOOK_EVERY.min(2 * pause), turn + 1);
         }
+    }
+
+    async fn try_without_host(&self) -> Result<Option<Head>> {
+        let _turn = self.operator.contacts.turn().await;
+        timeout(ALONE_WITHIN, self.operator.without_host(self.disk, &self.command)).await.unwrap_or(Ok(None))
     }
 
     fn is_overdue(&self) -> bool {

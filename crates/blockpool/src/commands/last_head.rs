@@ -69,7 +69,7 @@ impl Operator {
     }
 
     /// Whether the new head is known to have landed. A rename that has may be reported as failed.
-    async fn replace_head(&self, disk: DiskId, on_array: Option<&Head>, head: Head) -> Result<bool> {
+    pub(super) async fn replace_head(&self, disk: DiskId, on_array: Option<&Head>, head: Head) -> Result<bool> {
         if let Some(from) = on_array
             && let Err(error) = self.array.folder(FolderOp::SwapHead { disk, from: from.name(), to: head.name() }).await
         {
@@ -108,7 +108,7 @@ impl Operator {
     }
 }
 
-fn next_epoch(head: &Head, heir: Option<VolumeId>) -> Result<Epoch> {
+pub(super) fn next_epoch(head: &Head, heir: Option<VolumeId>) -> Result<Epoch> {
     let number = head.epoch.number.checked_add(1).context("its epochs are used up")?;
     Ok(Epoch { number, nonce: heir.map_or_else(rand::random, |heir| heir.0) })
 }

@@ -1,0 +1,49 @@
+//! What a command can do by itself while no host runs, for a disk of which the array has every write.
+
+use super::Operator;
+use super::folders::{Storage, open_closed};
+use super::last_head::next_epoch;
+use anyhow::Result;
+use blockpool_block::{AttachmentChange, DiskRecord};
+use blockpool_disk::{Command, Head, Tenure, Witness};
+
+impl Operator {
+    /// Gives the head under which the command is done. None if that takes a host, or the head has changed meanwhile.
+    pub(super) async fn without_host(&self, disk: &DiskRecord, command: &Command) -> Result<Option<Head>> {
+        use AttachmentChange::{Detach, HandoverFrom, HandoverTo, Retire};
+        let change = match *command {
+            Command::ChangeAttachments { change: it @ (Detach(_) | Retire(_) | HandoverFrom(_) | HandoverTo(_)), .. } => Some(it),
+            Command::Drain => None,
+            _ => return Ok(None),
+        };
+        let Some(head) = self.heads_of(disk.id).await?.current().cloned() else { return Ok(None) };
+        // S7.
+        if self.etcd.raise_witness(disk.id, Witness { head: head.clone(), drained: None }).await?.head != head {
+            return Ok(None);
+        }
+        let attachments = change.map_or(Ok(head.attachments), |change| head.attachments.after(change))?;
+        if change.is_some() && attachments == head.attachments {
+            return Ok(Some(head));
+        }
+        // S6, from a closed head or a rescue file.
+        let mut next = match head.tenure {
+            Tenure::Deleted => return Ok(None),
+            Tenure::Closed => Head { attachments, ..head.clone() },
+            Tenure::Open { .. } => match blockpool_store::find_rescue(&Storage::of(&self.array), disk.id, head.epoch).await? {
+                Some(base) => Head { attachments, base, tenure: Tenure::Closed, needs_upkeep: true, ..head.clone() },
+                None => return Ok(None),
+            },
+        };
+        if next != head {
+            next.epoch = next_epoch(&head, None)?;
+            if attachments != head.attachments {
+                next.attachments_since = next.epoch.number;
+            }
+            if !self.replace_head(disk.id, Some(&head), next.clone()).await? {
+                return Ok(None);
+            }
+        }
+        let is_done = change.is_some() || open_closed(&self.array, disk.id, &next).await?.is_written_back() || disk.home.is_none();
+        Ok(is_done.then_some(next))
+    }
+}
