@@ -1,6 +1,7 @@
 //! Reopens and reverts on a folder that is damaged.
 
-use crate::rig::{Client, Rig};
+use crate::guests::Client;
+use crate::rig::Rig;
 use blockpool_block::{BLOCK_BYTES, DiskId, FileName, Folder};
 use blockpool_disk::{Command, CommandError, Outcome, Prospect, Trouble};
 use blockpool_store::Change;
@@ -42,7 +43,7 @@ fn a_reopen_gets_past_a_bad_sector_anywhere_in_the_last_segment() {
         let (mut rig, disk, host) = orphan();
         let segment = last_segment(&rig, disk);
         assert_eq!(blocks_in(&rig, disk, &segment), 12);
-        rig.bad_sectors.push((segment.clone(), bad));
+        rig.faults.bad_sectors.push((segment.clone(), bad));
         let prospect = reopen(&mut rig, host, disk);
         let (is_in_first, is_in_second) = ((1..5).contains(&bad), (7..11).contains(&bad));
         assert_eq!((prospect.lost, prospect.unreadable_blocks), (None, u64::from(is_in_first)), "at {bad}");
@@ -58,10 +59,10 @@ fn a_reopen_gets_past_a_bad_sector_anywhere_in_the_last_segment() {
 #[test]
 fn a_reopen_gives_up_nothing_for_a_read_that_fails_only_for_a_moment() {
     let (mut rig, disk, host) = orphan();
-    rig.bad_sectors.push((last_segment(&rig, disk), 8));
+    rig.faults.bad_sectors.push((last_segment(&rig, disk), 8));
     let tag = rig.begin(host, disk, Command::Survey);
     rig.run_for(Duration::from_millis(200));
-    rig.bad_sectors.clear();
+    rig.faults.bad_sectors.clear();
     assert_eq!(rig.finish(tag).unwrap(), rig.command(host, disk, Command::Survey).unwrap());
 }
 
@@ -102,7 +103,7 @@ fn a_revert_to_a_snapshot_that_cant_be_opened_fails_and_changes_nothing() {
         for file in files {
             match is_gone {
                 true => rig.array.set_file(Folder::Disk(disk), &file, None),
-                false => rig.bad_sectors.extend((0..8).map(|block| (file.clone(), block))),
+                false => rig.faults.bad_sectors.extend((0..8).map(|block| (file.clone(), block))),
             }
         }
         let head = rig.head(disk);

@@ -1,13 +1,27 @@
-//! What the simulator's tiny hosts can't show: costs and waits at real sizes. All times are simulated.
+//! What the simulator's tiny hosts can't show: costs and waits at real sizes, and chosen corners. All times are simulated.
 
-mod damage;
-mod full;
-mod known_limits;
+mod faults;
+mod guests;
 mod rig;
+
+mod attachments;
+mod damage;
+mod failing_array;
+mod fences;
+mod full;
+mod isolation;
+mod known_limits;
+mod lost_path;
+mod membership;
+mod moves;
+mod rollbacks;
+mod shutdown;
+mod upkeep;
 
 use blockpool_block::AttachmentChange;
 use blockpool_disk::{Command, Reply, Tenure};
-use rig::{Client, Rig, incarnation, write_of};
+use guests::{Client, write_of};
+use rig::{Rig, incarnation};
 use std::time::Duration;
 
 const MIB_BLOCKS: u64 = 256;

@@ -1,23 +1,22 @@
-//! A few hosts with real sizes, a network that loses nothing, and an array that takes so many ops a second.
-//! It is also the least that a driver must do.
+//! A few hosts with real sizes, and an array that takes so many ops a second. It is also the least that a driver must do.
 
+use crate::faults::{Call, Faults};
+use crate::guests::Guests;
 use blockpool_block::{
-    ArrayOp, ArrayReply, Attachment, AttachmentChange, BLOCK_BYTES, Block, Cell, CellMembers, DiskId, FileName,
-    FolderError, FolderOp, HostId, Incarnation, Member, SessionId, Store, Time, Token,
+    ArrayError, ArrayOp, ArrayReply, Cell, CellMembers, DiskId, HostId, Incarnation, Member, Random, SessionId, Store,
+    Time, Volume, VolumeId,
 };
 use blockpool_disk::{
-    Command, CommandError, Config, ConnectionId, Disks, EtcdOp, EtcdReply, Export, Head, Outcome, Output, Reply,
-    Request, RequestId, Witness,
+    Command, CommandError, Config, DiskStatus, Disks, EtcdOp, EtcdReply, Head, Outcome, Output, Stats, Tenure, Witness,
 };
 use blockpool_store::testing::MemoryArray;
-use blockpool_store::{Codec, Description, Settings};
+use blockpool_store::{Codec, Description, Home, HomeOp, Settings};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 const NETWORK_DELAY: Duration = Duration::from_micros(100);
-const ARRAY_LATENCY: Duration = Duration::from_millis(5);
 const ETCD_LATENCY: Duration = Duration::from_millis(2);
-pub const DISK_BYTES: u64 = 1 << 30;
+pub const DISK_BYTES: u64 = 1 << 44;
 
 type Input = Box<dyn FnOnce(&mut Disks)>;
 
@@ -25,57 +24,76 @@ pub struct Rig {
     pub now: Time,
     pub hosts: Vec<Option<Disks>>,
     pub array: MemoryArray,
-    /// Reads of these blocks of these files fail.
-    pub bad_sectors: Vec<(FileName, u64)>,
+    pub array_latency: Duration,
+    pub faults: Faults,
+    pub guests: Guests,
+    pub members: Vec<Member>,
+    /// How often the cluster is halved into cells.
+    pub splits: u32,
+    /// The host of each session that is not fenced.
+    pub sessions: BTreeMap<SessionId, usize>,
+    /// Whose sessions have been fenced, in order.
+    pub fenced: Vec<usize>,
+    /// The hosts that have ended in good order.
+    pub left: Vec<usize>,
+    run: u32,
     op_time: Duration,
     array_busy_until: Time,
     pub etcd: BTreeMap<DiskId, Witness>,
     inputs: BTreeMap<(Time, u64), (usize, Input)>,
     last_serial: u64,
-    replies: BTreeMap<u64, Reply>,
-    finished: BTreeMap<u64, Result<Outcome, CommandError>>,
+    pub finished: BTreeMap<u64, Result<Outcome, CommandError>>,
     /// Of all messages so far, as they would be encoded.
     pub sent_bytes: usize,
-}
-
-#[derive(Clone, Copy)]
-pub struct Client {
-    host: usize,
-    connection: ConnectionId,
 }
 
 pub fn incarnation(host: usize) -> Incarnation {
     Incarnation { host: HostId(host as u32), run: 1 }
 }
 
-pub fn block(number: u64) -> Block {
-    Block::split(&number.to_le_bytes()).remove(0)
-}
-
 impl Rig {
     pub fn new(hosts: usize, memory_bytes: usize, ops_per_second: u32) -> Rig {
-        let start = |host| {
+        Rig { op_time: Duration::from_secs(1) / ops_per_second, ..Rig::with_memory(&vec![memory_bytes; hosts]) }
+    }
+
+    pub fn of(hosts: usize) -> Rig {
+        Rig::with_memory(&vec![256 << 20; hosts])
+    }
+
+    pub fn with_memory(hosts: &[usize]) -> Rig {
+        Rig::start_hosts(hosts, 1, 1)
+    }
+
+    pub fn start_hosts(hosts: &[usize], replicas: usize, run: u32) -> Rig {
+        let start = |(host, memory_bytes): (usize, &usize)| {
             let config = Config {
-                me: incarnation(host),
-                replicas: 1,
+                me: Incarnation { run, ..incarnation(host) },
+                replicas,
                 log_interval: Duration::from_secs(5),
-                seed: host as u64,
+                seed: u64::from(run - 1) << 32 | host as u64,
                 time_of_day: Duration::ZERO,
                 store: Settings { codec: Codec::Raw, ..Settings::default() },
             };
-            Some(Disks::new(config, Store::new(memory_bytes), Time::default()))
+            Some(Disks::new(config, Store::new(*memory_bytes), Time::default()))
         };
         let mut rig = Rig {
             now: Time::default(),
-            hosts: (0..hosts).map(start).collect(),
+            hosts: hosts.iter().enumerate().map(start).collect(),
             array: MemoryArray::new(),
-            bad_sectors: Vec::new(),
-            op_time: Duration::from_secs(1) / ops_per_second,
+            array_latency: Duration::from_millis(5),
+            faults: Faults::default(),
+            guests: Guests::default(),
+            members: Vec::new(),
+            splits: 0,
+            sessions: BTreeMap::new(),
+            fenced: Vec::new(),
+            left: Vec::new(),
+            run,
+            op_time: Duration::from_secs(1) / 20_000,
             array_busy_until: Time::default(),
             etcd: BTreeMap::new(),
             inputs: BTreeMap::new(),
-            last_serial: 0,
-            replies: BTreeMap::new(),
+            last_serial: u64::from(run - 1) << 32,
             finished: BTreeMap::new(),
             sent_bytes: 0,
         };
@@ -84,22 +102,55 @@ impl Rig {
         rig
     }
 
+    pub fn after_power_cut(&self) -> Rig {
+        self.restarted(2)
+    }
+
+    /// New hosts, with what etcd and the array would keep if all power failed now.
+    pub fn restarted(&self, hosts: usize) -> Rig {
+        let array = self.array.fork();
+        array.power_cut(&mut Random::new(self.last_serial));
+        Rig { array, etcd: self.etcd.clone(), ..Rig::start_hosts(&vec![64 << 20; hosts], 1, self.run + 1) }
+    }
+
     pub fn list_living_hosts(&mut self) {
-        let living = (0..self.hosts.len()).filter(|host| self.hosts[*host].is_some());
+        self.set_members(Vec::from_iter((0..self.hosts.len()).filter(|host| self.hosts[*host].is_some())));
+    }
+
+    pub fn set_members(&mut self, hosts: impl IntoIterator<Item = usize>) {
         let member = |host| Member {
-            id: incarnation(host),
+            id: Incarnation { run: self.run, ..incarnation(host) },
             domain: String::new(),
             memory_bytes: 0,
             leaving: false,
             unshared: false,
         };
-        let members = CellMembers { cell: Cell::default(), list: living.map(member).collect() };
-        for (host, members) in std::iter::repeat_n(members, self.hosts.len()).enumerate() {
-            self.give(host, self.now, |disks| disks.handle_members(members));
+        self.members = hosts.into_iter().map(member).collect();
+        self.tell_members();
+    }
+
+    pub fn tell_members(&mut self) {
+        for host in 0..self.hosts.len() {
+            let cell = Cell::of(incarnation(host).host, self.splits);
+            let list = self.members.iter().filter(|member| cell.contains(member.id.host)).cloned().collect();
+            self.give(host, self.now, move |disks| disks.handle_members(CellMembers { cell, list }));
         }
     }
 
-    fn serial(&mut self) -> u64 {
+    /// It drops out of etcd, and can't be fenced.
+    pub fn kill(&mut self, host: usize) {
+        self.hosts[host] = None;
+        self.faults.unfenceable.push(host);
+        self.members.retain(|member| member.id.host != incarnation(host).host);
+        self.tell_members();
+    }
+
+    /// As SIGTERM.
+    pub fn leave(&mut self, host: usize) {
+        self.give(host, self.now, Disks::handle_leave);
+    }
+
+    pub fn serial(&mut self) -> u64 {
         self.last_serial += 1;
         self.last_serial
     }
@@ -113,7 +164,7 @@ impl Rig {
     pub fn step(&mut self) {
         let timeouts =
             self.hosts.iter().enumerate().filter_map(|(host, disks)| Some((disks.as_ref()?.poll_timeout(), host)));
-        let (timeout, sleeper) = timeouts.min().expect("some host lives");
+        let (timeout, sleeper) = timeouts.min().unwrap_or((self.now + Duration::from_secs(1), 0));
         let due = self.inputs.first_entry().filter(|next| next.key().0 <= timeout).map(|next| next.remove_entry());
         let (at, host, input) =
             due.map_or((timeout, sleeper, None), |((at, _), (host, input))| (at, host, Some(input)));
@@ -129,31 +180,26 @@ impl Rig {
 
     fn carry_out(&mut self, host: usize, output: Output) {
         match output {
-            Output::Reply { id, reply } => _ = self.replies.insert(id.cookie, reply),
-            Output::Finished { tag, result } => _ = self.finished.insert(tag, *result),
+            Output::Reply { id, reply } => self.guests.take_answer(id, reply),
+            Output::Close { connection } => self.guests.closed.push(connection),
+            Output::Finished { tag, result } => {
+                self.go_on_starting(tag, &result);
+                self.finished.insert(tag, *result);
+            }
             Output::Send { to, message } => {
-                self.sent_bytes += postcard::experimental::serialized_size(&message).unwrap();
-                self.give(to.host.0 as usize, self.now + NETWORK_DELAY, move |disks| {
-                    disks.handle_message(incarnation(host), message)
-                });
-            }
-            Output::Folder { tag, op } => {
-                self.array_busy_until =
-                    self.array_busy_until.max(self.now) + self.op_time * MemoryArray::cost(&op) as u32;
-                let result = match self.meets_bad_sector(&op) {
-                    true => Err(FolderError::Failed("Input/output error".into())),
-                    false => self.array.apply(op),
-                };
-                self.give(host, self.array_busy_until + ARRAY_LATENCY, move |disks| disks.handle_folder(tag, result));
-            }
-            Output::Etcd { tag, op } => {
-                let (EtcdOp::Read { disk } | EtcdOp::Raise { disk, .. }) = op;
-                if let EtcdOp::Raise { entry, .. } = op
-                    && self.etcd.get(&disk).is_none_or(|stored| entry.replaces(stored))
+                let bytes = postcard::experimental::serialized_size(&message).unwrap();
+                let (from, receiver) = (Incarnation { run: self.run, ..incarnation(host) }, to.host.0 as usize);
+                self.sent_bytes += bytes;
+                if to.run == self.run
+                    && let Some(at) = self.faults.arrival(host, receiver, bytes, self.now)
                 {
-                    self.etcd.insert(disk, *entry);
+                    self.give(receiver, at + NETWORK_DELAY, move |disks| disks.handle_message(from, message));
                 }
-                let reply = EtcdReply::Entry(self.etcd.get(&disk).cloned().map(Box::new));
+            }
+            Output::Folder { tag, op } => self.call_array(host, tag, Call::Folder(op)),
+            Output::Array { tag, op } => self.call_array(host, tag, Call::Home(op)),
+            Output::Etcd { tag, op } => {
+                let reply = self.call_etcd(host, op);
                 self.give(host, self.now + ETCD_LATENCY, move |disks| disks.handle_etcd(tag, reply));
             }
             Output::Fetch { tag, fingerprints } => {
@@ -163,21 +209,75 @@ impl Rig {
                 work.run();
                 self.give(host, self.now, move |disks| disks.handle_computed(tag));
             }
-            Output::CancelRead { .. } | Output::CancelImageRead { .. } => {}
-            Output::Array { tag, op: ArrayOp::OpenSession } => {
-                let opened = Ok(ArrayReply::Session(SessionId(self.serial())));
-                self.give(host, self.now, move |disks| disks.handle_array(tag, opened));
+            Output::Left => {
+                self.hosts[host] = None;
+                self.sessions.retain(|_, holder| *holder != host);
+                self.left.push(host);
             }
-            Output::Left => self.hosts[host] = None,
-            Output::Keep(_) | Output::Overwritten(_) | Output::Close { .. } => {}
-            Output::Array { .. } | Output::ReadImage { .. } => unreachable!("these disks are blank and layered"),
+            Output::Keep(_) | Output::Overwritten(_) | Output::CancelRead { .. } | Output::CancelImageRead { .. } => {}
+            Output::ReadImage { .. } => unreachable!("these disks are no clones"),
         }
     }
 
-    fn meets_bad_sector(&self, op: &FolderOp) -> bool {
-        let (FolderOp::Read { file, bytes, .. } | FolderOp::ReadBack { file, bytes, .. }) = op else { return false };
-        let blocks = bytes.start / BLOCK_BYTES as u64..bytes.end.div_ceil(BLOCK_BYTES as u64);
-        self.bad_sectors.iter().any(|(bad, block)| bad == file && blocks.contains(block))
+    fn call_etcd(&mut self, host: usize, op: EtcdOp) -> EtcdReply {
+        let Faults { etcd_calls_left, cut_off, without_etcd, .. } = &mut self.faults;
+        if *etcd_calls_left == Some(0) || cut_off.contains(&host) || without_etcd.contains(&host) {
+            return EtcdReply::Unknown;
+        }
+        let (EtcdOp::Read { disk } | EtcdOp::Raise { disk, .. }) = op;
+        if let EtcdOp::Raise { entry, .. } = op
+            && self.etcd.get(&disk).is_none_or(|stored| entry.replaces(stored))
+        {
+            self.etcd.insert(disk, *entry);
+        }
+        *etcd_calls_left = etcd_calls_left.map(|calls| calls - 1);
+        match etcd_calls_left {
+            Some(0) => EtcdReply::Unknown,
+            _ => EtcdReply::Entry(self.etcd.get(&disk).cloned().map(Box::new)),
+        }
+    }
+
+    pub fn call_array(&mut self, host: usize, tag: u64, call: Call) {
+        let Some((call, failure)) = self.faults.let_through(host, tag, call) else { return };
+        self.array_busy_until = self.array_busy_until.max(self.now) + self.op_time * call.cost();
+        let at = self.array_busy_until + self.array_latency;
+        match call {
+            Call::Folder(op) => {
+                let result = failure.map_or_else(|| self.array.apply(op), |failure| Err(failure.of_folder()));
+                self.give(host, at, move |disks| disks.handle_folder(tag, result));
+            }
+            Call::Home(op) => {
+                let result = failure.map_or_else(|| self.use_volume(host, op), |failure| Err(failure.0));
+                self.give(host, at, move |disks| disks.handle_array(tag, result));
+            }
+        }
+    }
+
+    fn use_volume(&mut self, host: usize, op: ArrayOp) -> Result<ArrayReply, ArrayError> {
+        let (session, volume, op) = match op {
+            ArrayOp::Read { volume, range } => {
+                return Ok(ArrayReply::Blocks(self.array.apply_home(&volume, HomeOp::Read(range))));
+            }
+            ArrayOp::Write { session, volume, start, blocks } => (session, volume, HomeOp::Write(start, blocks)),
+            ArrayOp::Discard { session, volume, range, .. } => (session, volume, HomeOp::Zero(range)),
+            ArrayOp::Flush { session, volume } => (session, volume, HomeOp::Flush),
+            ArrayOp::OpenSession => {
+                let session = SessionId(self.serial());
+                self.sessions.insert(session, host);
+                return Ok(ArrayReply::Session(session));
+            }
+            ArrayOp::Fence { session } => {
+                if self.sessions.get(&session).is_some_and(|holder| self.faults.unfenceable.contains(holder)) {
+                    return Err(ArrayError::Silent);
+                }
+                self.fenced.extend(self.sessions.remove(&session));
+                return Ok(ArrayReply::Done);
+            }
+            _ => return Ok(ArrayReply::Done),
+        };
+        self.sessions.get(&session).ok_or(ArrayError::Fenced)?;
+        self.array.apply_home(&volume, op);
+        Ok(ArrayReply::Done)
     }
 
     pub fn run_until<T>(&mut self, mut found: impl FnMut(&mut Rig) -> Option<T>) -> T {
@@ -193,7 +293,18 @@ impl Rig {
 
     pub fn run_for(&mut self, span: Duration) {
         let end = self.now + span;
-        self.run_until(|rig| (rig.now >= end).then_some(()));
+        self.give(0, end, |_| ());
+        while self.now < end {
+            self.step();
+        }
+    }
+
+    pub fn run(&mut self, seconds: u64) {
+        self.run_for(Duration::from_secs(seconds));
+    }
+
+    pub fn run_millis(&mut self, millis: u64) {
+        self.run_for(Duration::from_millis(millis));
     }
 
     pub fn command(&mut self, host: usize, disk: DiskId, command: Command) -> Result<Outcome, CommandError> {
@@ -221,57 +332,39 @@ impl Rig {
         disk
     }
 
-    /// Adds an attachment of that host, and connects with it.
-    pub fn attach_as(
-        &mut self,
-        host: usize,
-        disk: DiskId,
-        change: fn(Attachment) -> AttachmentChange,
-    ) -> (Client, Token) {
-        let attachment =
-            Attachment { token: Token(self.serial()), host: incarnation(host).host, name: None, multi_conn: false };
-        let command =
-            Command::ChangeAttachments { change: change(attachment), seen: self.head(disk).attachments_since };
-        let Ok(Outcome::Done(head)) = self.command(host, disk, command) else { panic!("the attach has failed") };
-        let export = Export { disk, head, token: Some(attachment.token) };
-        let connection = ConnectionId(self.serial());
-        self.give(host, self.now, move |disks| disks.handle_connect(connection, export));
-        (Client { host, connection }, attachment.token)
+    pub fn create_plain(&mut self) -> DiskId {
+        self.adopt(0)
     }
 
-    pub fn attach(&mut self, host: usize, disk: DiskId) -> Client {
-        self.attach_as(host, disk, AttachmentChange::Attach).0
+    /// A plain disk whose first blocks have no fingerprints yet.
+    pub fn adopt(&mut self, blocks: u64) -> DiskId {
+        let disk = DiskId(self.serial());
+        let home = Some(Home { volume: volume_of(disk), adopted: 0..blocks });
+        self.command(0, disk, Command::Create(Description { home, ..Description::blank(DISK_BYTES) })).unwrap();
+        disk
     }
 
-    /// Returns its cookie.
-    pub fn submit(&mut self, Client { host, connection }: Client, request: Request) -> u64 {
-        let cookie = self.serial();
-        self.give(host, self.now, move |disks| disks.handle_request(RequestId { connection, cookie }, request));
-        cookie
+    pub fn is_closed(&self, disk: DiskId) -> bool {
+        self.head(disk).tenure == Tenure::Closed
     }
 
-    pub fn take_reply(&mut self, cookie: u64) -> Option<Reply> {
-        self.replies.remove(&cookie)
+    pub fn peer(&self, disk: DiskId) -> usize {
+        self.head(disk).peers()[0].host.0 as usize
     }
 
-    /// Each block holds its address and one. Returns how long that has taken.
-    pub fn write(&mut self, client: Client, start: u64, count: u64) -> Duration {
-        let (began, cookie) = (self.now, self.submit(client, write_of(start, count)));
-        assert!(matches!(self.run_until(|rig| rig.take_reply(cookie)), Reply::Written));
-        self.now.since(began)
+    pub fn stats(&self, host: usize) -> Stats {
+        self.hosts[host].as_ref().unwrap().stats()
     }
 
-    pub fn assert_written(&mut self, client: Client, start: u64, count: u64) {
-        let request = Request::Read { offset: start * BLOCK_BYTES as u64, length: count as u32 * BLOCK_BYTES as u32 };
-        let cookie = self.submit(client, request);
-        let Reply::Blocks(blocks) = self.run_until(|rig| rig.take_reply(cookie)) else { panic!("the read has failed") };
-        assert!(blocks.into_iter().eq((start..start + count).map(|addr| block(addr + 1))));
+    pub fn status(&self, host: usize, disk: DiskId) -> DiskStatus {
+        self.hosts[host].as_ref().unwrap().disks().into_iter().find(|status| status.id == disk).unwrap()
+    }
+
+    pub fn unlogged_blocks(&self, host: usize, disk: DiskId) -> u64 {
+        self.status(host, disk).logs.iter().map(|log| log.unlogged_bytes / 4096).sum()
     }
 }
 
-pub fn write_of(start: u64, count: u64) -> Request {
-    Request::WriteBlocks {
-        offset: start * BLOCK_BYTES as u64,
-        blocks: (start..start + count).map(|addr| block(addr + 1)).collect(),
-    }
+pub fn volume_of(disk: DiskId) -> Volume {
+    Volume::new("home", VolumeId(disk.0), DISK_BYTES)
 }

@@ -1,0 +1,173 @@
+//! Disks whose files hang or fail, beside a sound one on the same host.
+
+use crate::faults::{Access, io_error};
+use crate::guests::{Client, write_of};
+use crate::rig::Rig;
+use blockpool_block::{ArrayError, DiskId};
+use std::time::Duration;
+
+fn spread(count: u64) -> impl Iterator<Item = u64> {
+    (0..count).map(|n| n * 100)
+}
+
+fn guests(rig: &mut Rig, count: usize) -> Vec<(DiskId, Client)> {
+    let disks = Vec::from_iter((0..count).map(|_| rig.create_plain()));
+    disks.into_iter().map(|disk| (disk, rig.attach(0, disk))).collect()
+}
+
+/// Every write hangs, except those of the sound disk, which is given first.
+fn beside_hung_disks(rig: &mut Rig, count: usize, blocks: u64) -> ((DiskId, Client), Vec<(DiskId, Client)>) {
+    let (sound, hung) = (guests(rig, 1)[0], guests(rig, count));
+    rig.hang(move |it| it.is_write && it.disk != Some(sound.0));
+    hung.iter().for_each(|(disk, client)| rig.scatter(*client, spread(blocks).map(|addr| disk.0 << 20 | addr)));
+    (sound, hung)
+}
+
+#[test]
+fn a_volume_that_is_missing_or_hangs_does_not_stop_the_hosts_write_back() {
+    for hangs in [false, true] {
+        let mut rig = Rig::of(2);
+        let disks = guests(&mut rig, 2);
+        let broken = disks[0].0;
+        let rule = move |it: &Access| it.is_home && it.disk == Some(broken);
+        if hangs {
+            rig.hang(rule)
+        } else {
+            rig.fail(io_error(), rule)
+        }
+        for (_, client) in &disks {
+            rig.scatter(*client, spread(200));
+            rig.run(40);
+        }
+        rig.run(60);
+        let at_home = |rig: &Rig| Vec::from_iter(disks.iter().map(|(disk, _)| rig.at_home(*disk, spread(200))));
+        assert_eq!(at_home(&rig), [0, 200]);
+        rig.mend_array();
+        rig.run(120);
+        assert_eq!(at_home(&rig), [200, 200]);
+    }
+}
+
+#[test]
+fn thirty_disks_that_hang_at_once_hold_up_a_write_through_disk_only_briefly() {
+    let mut rig = Rig::of(2);
+    let ((sound, client), _) = beside_hung_disks(&mut rig, 30, 200);
+    rig.switch_write_through(sound, true);
+    for n in 0..600 {
+        assert!(rig.write(client, n, 1) <= Duration::from_millis(1500), "write {n} has waited too long");
+        assert_eq!(rig.at_home(sound, [n]), 1);
+        rig.run_millis(50);
+    }
+    assert!(rig.faults.hung.len() >= 30, "not all of the disks were tried");
+}
+
+#[test]
+fn a_backlog_behind_thirty_hung_disks_is_logged_and_theirs_once_they_answer() {
+    let mut rig = Rig::of(2);
+    let ((sound, client), _) = beside_hung_disks(&mut rig, 30, 200);
+    rig.run_millis(100);
+    rig.scatter(client, 0..64);
+    // It is due after 5 s.
+    rig.run_millis(6500);
+    assert_eq!((rig.answered(client), rig.unlogged_blocks(0, sound)), (64, 0));
+    rig.mend_array();
+    rig.run(120);
+    assert_eq!(rig.stats(0).dirty_bytes, 0);
+}
+
+#[test]
+fn writers_to_hung_disks_leave_room_for_the_others() {
+    let mut rig = Rig::with_memory(&[32 << 20; 2]);
+    let (_, light) = guests(&mut rig, 1)[0];
+    let ((_, client), _) = beside_hung_disks(&mut rig, 1, 5000);
+    rig.run(600);
+    for n in 0..300 {
+        rig.submit(light, write_of(2 << 24 | n, 1));
+        rig.run_millis(100);
+    }
+    rig.scatter(client, (0..200).map(|addr| 3 << 24 | addr));
+    rig.run(5);
+    assert_eq!(rig.answered(client), 200);
+}
+
+/// Gives how many sessions the host opened while the sound disk was written back, over two minutes.
+fn sessions_opened_beside(error: ArrayError) -> u64 {
+    let mut rig = Rig::of(2);
+    let ((sound, client), failing) = (guests(&mut rig, 1)[0], guests(&mut rig, 30));
+    rig.array_latency = Duration::from_millis(50);
+    rig.fail(error, move |it| it.is_home && it.is_write && it.disk != Some(sound));
+    // One after another, so that their retries are spread out.
+    for (_, client) in &failing {
+        rig.scatter(*client, 0..64);
+        rig.run_millis(170);
+    }
+    rig.run(30);
+    let before = rig.stats(0).sessions_opened;
+    rig.scatter(client, spread(1000));
+    rig.run(120);
+    assert_eq!(rig.at_home(sound, spread(1000)), 1000, "the sound disk is not written back");
+    let sessions = rig.stats(0).sessions_opened - before;
+    rig.mend_array();
+    rig.run(30);
+    assert!(failing.iter().all(|(disk, _)| rig.at_home(*disk, 0..64) == 64), "a mended volume is not written");
+    sessions
+}
+
+#[test]
+fn writes_that_are_refused_or_known_to_be_over_cost_no_session() {
+    assert_eq!(sessions_opened_beside(ArrayError::Refused("no space left".into())), 0);
+    assert_eq!(sessions_opened_beside(ArrayError::Ended("I/O error".into())), 0);
+}
+
+#[test]
+fn writes_of_unknown_outcome_cost_a_session_only_now_and_then() {
+    let sessions = sessions_opened_beside(io_error());
+    assert!((1..=25).contains(&sessions), "{sessions} sessions");
+}
+
+#[test]
+fn without_etcd_logging_goes_on_after_any_failed_write_or_flush() {
+    for (error, of_flush) in [(io_error(), false), (ArrayError::Fenced, false), (io_error(), true)] {
+        let mut rig = Rig::of(2);
+        let disks = guests(&mut rig, 2);
+        disks.iter().for_each(|(_, client)| _ = rig.write(*client, 0, 1));
+        rig.run(20);
+        rig.faults.etcd_calls_left = Some(0);
+        let (failing, client) = disks[0];
+        rig.fail(error, move |it| it.disk == Some(failing) && if of_flush { it.is_flush } else { it.is_write });
+        rig.write(client, 1, 1);
+        rig.write(disks[1].1, 1, 1);
+        rig.run(10);
+        assert_eq!([failing, disks[1].0].map(|disk| rig.unlogged_blocks(0, disk)), [1, 0]);
+
+        // The array drops what it could not flush.
+        rig.array.power_cut(&mut blockpool_block::Random::new(1));
+        rig.mend_array();
+        disks.iter().for_each(|(_, client)| _ = rig.write(*client, 2, 1));
+        rig.run(10);
+        assert!(disks.iter().all(|(disk, _)| rig.outlives_power_cut_and_reopen(*disk, 3)));
+    }
+}
+
+#[test]
+fn without_etcd_a_write_is_logged_although_a_later_one_waits_for_its_peer() {
+    let mut rig = Rig::of(2);
+    let (disk, client) = guests(&mut rig, 1)[0];
+    rig.faults.etcd_calls_left = Some(0);
+    rig.write(client, 0, 2);
+    rig.cut_off([1]);
+    rig.submit(client, write_of(2, 1));
+    rig.run(10);
+    assert!(rig.outlives_power_cut_and_reopen(disk, 2) && rig.answered(client) == 1);
+}
+
+#[test]
+fn a_drain_is_said_to_be_long_only_if_the_array_is_slow() {
+    let mut rig = Rig::of(2);
+    beside_hung_disks(&mut rig, 1, 60);
+    rig.run(1);
+    let stats = rig.stats(0);
+    assert!(stats.dirty_bytes > 0 && stats.drain_estimate.as_secs() == 0, "{stats:?}");
+    rig.run(60);
+    assert!(rig.stats(0).drain_estimate.as_secs() >= 10);
+}

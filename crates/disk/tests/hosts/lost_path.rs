@@ -1,0 +1,110 @@
+//! One host has lost the array, and the others have it.
+
+use crate::faults::io_error;
+use crate::guests::Client;
+use crate::rig::Rig;
+use blockpool_block::AttachmentChange::{Attach, Detach, HandoverFrom};
+use blockpool_block::{DiskId, Token};
+use std::time::Duration;
+
+struct Scene {
+    rig: Rig,
+    disk: DiskId,
+    guest: Client,
+    token: Token,
+}
+
+/// A guest on host 0 has one block only on the array and one only in memory. Then a host loses its path.
+fn each_scene(host: impl Fn(&Rig, DiskId) -> usize, play: impl Fn(Scene)) {
+    for (hangs, is_plain) in [(false, false), (false, true), (true, false), (true, true)] {
+        println!("hangs: {hangs}, plain: {is_plain}");
+        let mut rig = Rig::of(4);
+        let disk = if is_plain { rig.create_plain() } else { rig.create() };
+        let earlier = rig.attach(3, disk);
+        rig.write(earlier, 0, 1);
+        rig.run(60);
+        let (guest, token) = rig.attach_as(0, disk, Attach);
+        rig.write(guest, 1, 1);
+        rig.run(1);
+        let host = host(&rig, disk);
+        if hangs {
+            rig.hang(move |it| it.host == host)
+        } else {
+            rig.fail(io_error(), move |it| it.host == host)
+        }
+        play(Scene { rig, disk, guest, token });
+    }
+}
+
+fn with_lost_owner(play: impl Fn(Scene)) {
+    each_scene(|_, _| 0, play);
+}
+
+#[test]
+fn a_backup_is_served_and_leaves_the_disk_with_its_guest() {
+    with_lost_owner(|Scene { mut rig, disk, guest, .. }| {
+        let (head, backup) = (rig.head(disk), rig.connect(1, disk, None));
+        assert!(rig.reads_within(5, backup, 2));
+        for seconds in [25, 25, 60] {
+            rig.run(seconds);
+            assert!(rig.write(guest, 1000, 1) < Duration::from_millis(10) && rig.reads_within(1, guest, 2));
+        }
+        assert_eq!(rig.head(disk).owner(), head.owner());
+        rig.mend_array();
+        rig.run(10);
+        assert_eq!(rig.unlogged_blocks(0, disk), 0);
+    });
+}
+
+#[test]
+fn a_vm_can_be_migrated_away() {
+    with_lost_owner(|Scene { mut rig, disk, guest, token }| {
+        let began = rig.now;
+        let (destination, _) = rig.attach_incoming(1, disk);
+        assert!(rig.reads_within(3, destination, 2));
+        rig.write(guest, 2, 1);
+        assert!(rig.now.since(began) < Duration::from_secs(10));
+        rig.change(1, disk, HandoverFrom(token));
+        rig.write(destination, 3, 1);
+        rig.run(10);
+        assert!(rig.outlives_power_cut_and_reopen(disk, 4));
+    });
+}
+
+#[test]
+fn another_host_logs_the_disk_once_its_guest_has_gone() {
+    for is_detached in [false, true] {
+        with_lost_owner(|Scene { mut rig, disk, guest, token }| {
+            rig.disconnect(guest);
+            if is_detached {
+                rig.change(1, disk, Detach(token));
+            }
+            rig.run(20);
+            assert!(rig.is_closed(disk) && rig.outlives_power_cut(disk, 2));
+        });
+    }
+}
+
+#[test]
+fn a_peer_without_the_array_has_another_host_take_its_orphan() {
+    each_scene(Rig::peer, |Scene { mut rig, disk, .. }| {
+        rig.kill(0);
+        rig.faults.unfenceable.clear();
+        rig.run(20);
+        assert!(rig.is_closed(disk) && rig.outlives_power_cut(disk, 2));
+    });
+}
+
+#[test]
+fn an_array_that_hangs_for_all_hosts_moves_no_disk() {
+    with_lost_owner(|Scene { mut rig, disk, guest, token }| {
+        let head = rig.head(disk);
+        rig.hang(|_| true);
+        rig.disconnect(guest);
+        rig.run(30);
+        let guest = rig.connect(0, disk, Some(token));
+        rig.write(guest, 2, 1);
+        rig.assert_written(guest, 1, 2);
+        assert_eq!(rig.head(disk), head);
+    });
+}

@@ -1,0 +1,145 @@
+//! Files that go back in place, or rot, under running hosts and while they are off (D1 to D3, D13).
+
+use crate::guests::{Client, block, read_of};
+use crate::rig::{Rig, volume_of};
+use blockpool_block::{BLOCK_BYTES, DiskId};
+use blockpool_disk::{Command, Reply, Request, Trouble};
+use blockpool_store::HomeOp;
+use blockpool_store::testing::MemoryArray;
+
+/// A guest on host 0 has written every hundredth block, a hundred in all, and they are on the volume.
+struct Scene {
+    rig: Rig,
+    disk: DiskId,
+    client: Client,
+    /// From before those writes.
+    old: MemoryArray,
+}
+
+impl Scene {
+    fn new() -> Scene {
+        let mut rig = Rig::of(3);
+        let disk = rig.create_plain();
+        let (client, old) = (rig.attach(0, disk), rig.array.fork());
+        rig.scatter(client, (0..100).map(|n| n * 100));
+        rig.run(60);
+        assert_eq!(rig.at_home(disk, (0..100).map(|n| n * 100)), 100);
+        Scene { rig, disk, client, old }
+    }
+
+    /// No host remembers anything.
+    fn cut_power(self) -> Scene {
+        let mut rig = self.rig.after_power_cut();
+        rig.reopen(self.disk);
+        Scene { client: rig.attach(0, self.disk), rig, ..self }
+    }
+
+    fn change_volume(&self, op: HomeOp) {
+        self.rig.array.apply_home(&volume_of(self.disk), op);
+    }
+
+    /// Whether the block is read within a few seconds. If so, it must be right.
+    fn is_served(&mut self, addr: u64) -> bool {
+        let cookie = self.rig.submit(self.client, read_of(addr, 1));
+        self.rig.run(10);
+        let Some(Reply::Blocks(blocks)) = self.rig.take_reply(cookie) else { return false };
+        assert!(blocks == [block(addr + 1)], "an old block is served");
+        true
+    }
+}
+
+#[test]
+fn old_files_are_never_served_and_the_right_ones_are_once_they_are_back() {
+    for (is_volume_alone, were_hosts_off) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut scene = if were_hosts_off { Scene::new().cut_power() } else { Scene::new() };
+        let right = scene.rig.array.fork();
+        if is_volume_alone {
+            scene.change_volume(HomeOp::Zero(0..10_000))
+        } else {
+            scene.rig.array.roll_back_to(&scene.old)
+        }
+        assert!(!scene.is_served(500) || !were_hosts_off);
+        scene.rig.array.roll_back_to(&right);
+        assert!(scene.is_served(500));
+    }
+}
+
+#[test]
+fn one_block_that_is_old_or_rotten_costs_only_reads_of_it_until_it_is_written() {
+    for op in [HomeOp::Zero(500..501), HomeOp::Write(500, vec![block(501 ^ 2)])] {
+        let mut scene = Scene::new().cut_power();
+        scene.change_volume(op);
+        assert!(!scene.is_served(500) && [0, 400, 9900].into_iter().all(|addr| scene.is_served(addr)));
+        scene.rig.write(scene.client, 500, 1);
+        scene.rig.run(60);
+        assert!(scene.cut_power().is_served(500));
+    }
+}
+
+#[test]
+fn a_rollback_that_is_undone_at_any_moment_of_a_read_gives_no_old_block() {
+    for millis in 0..40 {
+        let mut scene = Scene::new().cut_power();
+        let right = scene.rig.array.fork();
+        scene.change_volume(HomeOp::Zero(0..10_000));
+        let cookie = scene.rig.submit(scene.client, read_of(500, 1));
+        scene.rig.run_millis(millis);
+        scene.rig.array.roll_back_to(&right);
+        scene.rig.run(10);
+        assert!(matches!(scene.rig.take_reply(cookie), Some(Reply::Blocks(blocks)) if blocks == [block(501)]));
+    }
+}
+
+#[test]
+fn writing_on_top_of_old_files_hides_nothing_from_a_drain() {
+    for is_volume_alone in [false, true] {
+        let mut scene = Scene::new();
+        if is_volume_alone {
+            scene.change_volume(HomeOp::Zero(0..10_000))
+        } else {
+            scene.rig.array.roll_back_to(&scene.old)
+        }
+        for addr in 1..5 {
+            scene.rig.scatter(scene.client, [addr]);
+            scene.rig.run(40);
+        }
+        let drain = scene.rig.begin(0, scene.disk, Command::Drain);
+        scene.rig.run(60);
+        assert!(scene.rig.finished.get(&drain).is_none_or(Result::is_err));
+        let trouble = scene.rig.status(0, scene.disk).trouble;
+        assert!(matches!(trouble, Some(Trouble::Damaged(_) | Trouble::WentBack { .. })), "{trouble:?}");
+    }
+}
+
+#[test]
+fn a_volume_that_lacks_only_a_trim_does_not_bring_the_block_back() {
+    let mut scene = Scene::new();
+    scene.rig.ask(scene.client, Request::Zero { offset: 500 * BLOCK_BYTES as u64, length: 4096 });
+    scene.rig.run(60);
+    let mut scene = scene.cut_power();
+    scene.change_volume(HomeOp::Write(500, vec![block(501)]));
+    assert!(matches!(scene.rig.ask(scene.client, read_of(500, 1)), Reply::Blocks(blocks) if blocks[0].is_zero()));
+}
+
+#[test]
+fn a_rollback_in_the_middle_of_a_write_back_loses_nothing() {
+    let mut scene = Scene::new();
+    scene.rig.scatter(scene.client, [50, 5050]);
+    scene.rig.run_until(|rig| (rig.at_home(scene.disk, [50]) == 1).then_some(()));
+    scene.change_volume(HomeOp::Zero(50..51));
+    scene.rig.run(60);
+    assert!(scene.cut_power().is_served(50), "a logged write is lost");
+}
+
+#[test]
+fn a_slow_read_does_not_bring_back_a_block_that_was_trimmed_meanwhile() {
+    let mut scene = Scene::new().cut_power();
+    assert!(scene.is_served(9900));
+    let latency = std::mem::replace(&mut scene.rig.array_latency, std::time::Duration::from_secs(61));
+    scene.rig.submit(scene.client, read_of(500, 1));
+    scene.rig.run_millis(10);
+    scene.rig.array_latency = latency;
+    scene.rig.ask(scene.client, Request::Zero { offset: 0, length: 9000 * BLOCK_BYTES as u32 });
+    scene.rig.run(62);
+    assert!(matches!(scene.rig.ask(scene.client, read_of(500, 1)), Reply::Blocks(blocks) if blocks[0].is_zero()));
+}

@@ -1,0 +1,85 @@
+//! What happens to disks that nobody uses (D6, D8, D11).
+
+use crate::guests::{block, read_of};
+use crate::rig::{Rig, volume_of};
+use blockpool_block::{AttachmentChange, DiskId};
+use blockpool_disk::{Command, Outcome, Reply};
+use blockpool_store::HomeOp;
+
+const BLOCKS: u64 = 600;
+
+/// An adopted disk whose owner has stopped before it could write anything back. Hosts 1 and 2 are left.
+fn closed_in_a_hurry() -> (Rig, DiskId) {
+    let mut rig = Rig::of(3);
+    let disk = rig.adopt(2 * BLOCKS);
+    rig.array.apply_home(&volume_of(disk), HomeOp::Write(BLOCKS, (BLOCKS + 1..=2 * BLOCKS).map(block).collect()));
+    rig.array.apply_home(&volume_of(disk), HomeOp::Flush);
+    rig.hang(|it| it.host == 0 && it.is_home);
+    let client = rig.attach(0, disk);
+    rig.write(client, 0, BLOCKS);
+    rig.leave(0);
+    rig.run(1);
+    rig.list_living_hosts();
+    assert!(rig.is_closed(disk) && rig.head(disk).needs_upkeep && rig.at_home(disk, 0..BLOCKS) == 0);
+    (rig, disk)
+}
+
+#[test]
+fn a_closed_disk_gets_its_upkeep_and_needs_no_reopen_at_any_moment_of_it() {
+    let (mut rig, disk) = closed_in_a_hurry();
+    let tidy = rig.begin(1, disk, Command::Tidy);
+    while !rig.finished.contains_key(&tidy) {
+        rig.run_millis(5);
+        assert!(rig.is_closed(disk) && rig.outlives_power_cut(disk, 2 * BLOCKS));
+    }
+    assert!(rig.finish(tidy).is_ok() && rig.at_home(disk, 0..2 * BLOCKS) as u64 == 2 * BLOCKS);
+    let Ok(Outcome::Found(head, description)) = rig.command(2, disk, Command::LookUp) else { panic!("no disk") };
+    assert!(!head.needs_upkeep && head.home_writer.is_none() && description.home.unwrap().adopted.is_empty());
+    assert!(rig.array.used_bytes() < 1 << 20);
+}
+
+#[test]
+fn a_vm_that_starts_at_any_moment_of_the_upkeep_is_not_overwritten_by_it() {
+    for (host, millis) in [1, 2].into_iter().flat_map(|host| (0..600).step_by(7).map(move |millis| (host, millis))) {
+        let (mut rig, disk) = closed_in_a_hurry();
+        rig.begin(1, disk, Command::Tidy);
+        rig.run_millis(millis);
+        let client = rig.attach(host, disk);
+        rig.ask(client, blockpool_disk::Request::Zero { offset: 0, length: BLOCKS as u32 * 4096 });
+        rig.command(host, disk, Command::Drain).unwrap();
+        rig.run(5);
+        assert_eq!(rig.at_home(disk, 0..2 * BLOCKS) as u64, BLOCKS, "on host {host} after {millis} ms");
+    }
+}
+
+#[test]
+fn a_slow_read_of_an_adopted_disk_is_not_answered_once_that_is_deleted() {
+    for is_deleted in [false, true] {
+        let mut rig = Rig::of(2);
+        let disk = rig.adopt(1);
+        let client = rig.connect(0, disk, None);
+        rig.hang(|it| it.is_home);
+        let cookie = rig.submit(client, read_of(0, 1));
+        rig.run(5);
+        if is_deleted {
+            rig.command(1, disk, Command::Delete).unwrap();
+        }
+        rig.mend_array();
+        rig.run(1);
+        assert_eq!(matches!(rig.take_reply(cookie).unwrap(), Reply::Failed), is_deleted);
+    }
+}
+
+#[test]
+fn a_disk_that_has_lost_its_holders_can_be_deleted_and_is_then_forgotten() {
+    let mut old = Rig::of(2);
+    let disk = old.create();
+    let (client, token) = old.attach_as(0, disk, AttachmentChange::Attach);
+    old.write(client, 0, 1);
+    old.change(0, disk, AttachmentChange::Detach(token));
+    let mut rig = old.after_power_cut();
+    assert!(!rig.is_closed(disk));
+    rig.command(0, disk, Command::Delete).unwrap();
+    rig.run(60);
+    assert!(rig.array.used_bytes() == 0 && rig.hosts.iter().flatten().all(|host| host.disks().is_empty()));
+}
