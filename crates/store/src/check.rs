@@ -75,6 +75,22 @@ pub async fn check(io: &impl Io, view: &View) -> Result<Report> {
     files.list().await.map(|_| report)
 }
 
+/// Whether the blocks of the batches since the last checkpoint can be read. Unlike [`check`], this takes a bounded time.
+pub async fn is_tail_sound(io: &impl Io, view: &View) -> bool {
+    let files = view.files(io, Purpose::Upkeep);
+    let map = Map { sources: view.0.map.batches().cloned().map(Source::Batches).collect(), cache: PageCache::new(0) };
+    let mut scan = map.scan(0..view.description().blocks());
+    while let Some(mut located) = scan.next(files).await {
+        located.retain(|extent| extent.content.slot().is_some());
+        for group in located.chunks(BLOCKS_AT_ONCE as usize) {
+            if blocks::read(files, None, group).await.iter().any(|(_, block)| block.is_err()) {
+                return false;
+            }
+        }
+    }
+    true
+}
+
 async fn check_one(files: Files<'_, impl Io>, view: &View) -> Report {
     let mut report = Report::default();
     for position in &view.0.trail {

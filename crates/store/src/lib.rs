@@ -51,7 +51,7 @@ mod upkeep;
 mod view;
 mod writer;
 
-pub use check::{Report, check};
+pub use check::{Report, check, is_tail_sound};
 pub use codec::Codec;
 pub use cut::Cut;
 pub use delete::{delete_unneeded, record};

@@ -56,7 +56,7 @@ pub(crate) fn handle_held(disk: &Disk, from: Incarnation, Held { log, credit, ho
         disk.seal(log.epoch);
     }
     if let Some(owner) = disk.state().owner_of(log.epoch) {
-        owner.stream.handle_holding(from, holding);
+        owner.stream.handle_holding(disk, from, holding);
         if owner.count(disk) || holding == Holding::NoRoom {
             disk.notify();
         }

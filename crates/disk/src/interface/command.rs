@@ -55,7 +55,7 @@ pub struct Prospect {
     pub position: Position,
     /// A later position that was reported as durable, or that the folder is known to have had.
     pub lost: Option<Position>,
-    /// These stay unreadable until they are written again.
+    /// These stay unreadable until they are written again. They are counted only if the folder's end shows damage.
     pub unreadable_blocks: u64,
     /// Some reads keep failing, and were taken for bad sectors. A last batch that has one and was never reported as
     /// durable is given up, also if `lost` is None. So ask again later if the array may only be unwell.

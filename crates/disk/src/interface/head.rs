@@ -232,7 +232,7 @@ mod tests {
     fn the_stored_form_never_changes() {
         assert_eq!(
             &*fullest().name(),
-            "h1-0000000012-ASNFZ4mrze8FAAAAAP____8AAAAB_____gAAAAL____9AAAAA_____wAAAAE____-wcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHB6lbAwAAAAAAAAABAAAAAgAAAAAAAAADBf__________AAAABQAAAAAAAAAAAQAAAAAAAAABAAAACwEAAAAAAAAAAB0sJqQ1"
+            "h1-0000000012-ASNFZ4mrze8FAAAAAP____8AAAAB_____gAAAAL____9AAAAA_____wAAAAE____-wcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHB6lbAwAAAAAAAAABAAAAAgAAAAAAAAADBf__________AAAABQAAAAAAAAAAAQAAAAAAAAABAAAACwEAAAAAAAAAAAYJJgLL"
         );
     }
 

@@ -2,6 +2,7 @@
 //! costs only time.
 
 use super::{home, logging};
+use crate::interface::head::Head;
 use crate::state::disk::{Aim, Disk, State};
 use crate::state::mirror::{Mirror, Rescue};
 use crate::state::owner::Owner;
@@ -95,11 +96,11 @@ fn when_to_open(disk: &Disk, state: &State) -> Option<Time> {
 
 /// An owner with no writer seals itself if a peer could do the logging that it can't, or if a peer waits to leave and
 /// can't be replaced.
-pub(crate) fn next_resignation(disk: &Disk, state: &State) -> Option<Epoch> {
+pub(crate) fn next_resignation(disk: &Disk, state: &State) -> Option<Head> {
     let (head, peers) = (&state.serving().filter(|_| !state.has_writer())?.head, disk.peers.borrow());
     let has_heir = disk.path.get() == Path::Lost && head.peers().iter().any(|peer| !peers.is_failing(*peer));
     let keeps_a_peer = state.troubles.look.is_some() && head.peers().iter().any(|peer| peers.is_leaving(*peer));
-    (has_heir || keeps_a_peer).then_some(head.epoch)
+    (has_heir || keeps_a_peer).then(|| head.clone())
 }
 
 /// The logs that a stopping host rescues now. An owner that still uses this peer replaces it as soon as it can. Until

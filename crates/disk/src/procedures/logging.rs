@@ -17,6 +17,8 @@ use std::time::Duration;
 
 /// A job that has failed is due again at once, and may be long.
 const AFTER_FAILED_JOB: Duration = Duration::from_secs(2);
+/// Write-back sees only checkpoints, so a plain disk that has logged nothing for this long gets one.
+const WRITE_BACK_WHEN_QUIET_FOR: Duration = Duration::from_secs(20);
 
 enum Step {
     Alter,
@@ -85,7 +87,11 @@ fn next_step(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Step)> 
         _ if state.troubles.is_damaged() && owner.log.is_empty() => Some(at_once),
         _ if newest.is_checkpoint() => None,
         Upkeep::Idle(_) if is_home_awaited && owner.hurried <= newest.through => Some(at_once),
-        _ => state.idle_from(disk).filter(|_| owner.log.is_empty() && !disk.is_leaving()),
+        _ if !owner.log.is_empty() || disk.is_leaving() => None,
+        _ => {
+            let quiet_at = needs_write_back(&newest.view).then(|| owner.logged_at + WRITE_BACK_WHEN_QUIET_FOR);
+            state.idle_from(disk).into_iter().chain(quiet_at).min()
+        }
     };
     let steps = [checkpoint_at.map(|at| (at, Step::Checkpoint)), batch_at.map(|at| (at, Step::Batch))];
     steps.into_iter().flatten().min_by_key(|(at, _)| *at)
@@ -187,6 +193,7 @@ impl Logger<'_> {
             disk.is_leaving() || blocks.is_empty() || self.room.take(disk, (blocks.len() * BLOCK_BYTES) as u64).await;
         let written = if fits { writer.append(&array, &batch).await } else { Err(Error::Full) };
         if self.raise(written, Some(batch.sequence)).await? {
+            self.owner(|owner| owner.logged_at = disk.io.now())?;
             disk.admission.borrow_mut().logged(bytes);
             disk.io.stats().blocks_logged += blocks.len() as u64;
             disk.io.stats().batches += 1;

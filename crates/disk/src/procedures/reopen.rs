@@ -8,7 +8,7 @@ use crate::interface::head::{Head, Tenure};
 use crate::state::disk::Disk;
 use crate::state::lease::LEASE_GIVEN;
 use blockpool_block::{FileName, FolderOp};
-use blockpool_store::{End, Error, Io, Position, Salvage, View, check, find_end};
+use blockpool_store::{End, Error, Io, Position, Salvage, View, check, find_end, is_tail_sound};
 
 /// Also gives the files that a reopen would give up.
 pub(crate) async fn survey(disk: &Disk) -> Result<(Prospect, Vec<FileName>), CommandError> {
@@ -22,10 +22,10 @@ pub(crate) async fn survey(disk: &Disk) -> Result<(Prospect, Vec<FileName>), Com
     }
     let (array, head) = (Patient(Array::of(disk)), read_head(disk).await?);
     let witnessed = known.filter(|known| known.supersedes(head.epoch));
-    let strict = examine(disk, &array, &head, witnessed.as_ref(), drained).await;
+    let strict = examine(disk, &array, &head, witnessed.as_ref(), drained, false).await;
     let is_salvaged = matches!(strict, Err(Error::Array(_)));
     let (End { view, lost, given_up }, unreadable_blocks) = match is_salvaged {
-        true => examine(disk, &Salvage(&array), &head, witnessed.as_ref(), drained).await?,
+        true => examine(disk, &Salvage(&array), &head, witnessed.as_ref(), drained, true).await?,
         false => strict?,
     };
     Ok((Prospect { head, witnessed, position: view.position(), lost, unreadable_blocks, is_salvaged }, given_up))
@@ -38,6 +38,7 @@ async fn examine(
     head: &Head,
     witnessed: Option<&Head>,
     drained: Option<Position>,
+    is_salvaged: bool,
 ) -> Result<(End, u64), Error> {
     let end_of = async |head: &Head| find_end(array, &disk.pages, disk.id(), head.epoch, head.base, drained).await;
     let mut end = end_of(head).await;
@@ -53,7 +54,9 @@ async fn examine(
         };
     }
     let end = end?;
-    let unreadable_blocks = check(array, &end.view).await?.unreadable_blocks;
+    // After a power cut thousands of disks are reopened, so only one that shows damage is read whole (D13).
+    let is_suspect = is_salvaged || witnessed.is_some() || end.lost.is_some() || !is_tail_sound(array, &end.view).await;
+    let unreadable_blocks = if is_suspect { check(array, &end.view).await?.unreadable_blocks } else { 0 };
     Ok((end, unreadable_blocks))
 }
 

@@ -6,6 +6,7 @@ use super::witness::{look, read_head};
 use super::{logging, rescue};
 use crate::interface::command::{CommandError, Trouble};
 use crate::interface::head::Head;
+use crate::interface::message::Message;
 use crate::runtime::io::Backoff;
 use crate::runtime::signal::race;
 use crate::state::disk::{Aim, Disk, State};
@@ -118,7 +119,9 @@ async fn start_late_owners(disk: &Disk) {
 
 async fn resign(disk: &Disk) {
     loop {
-        disk.seal(disk.until(|state| next_resignation(disk, state)).await);
+        let head = disk.until(|state| next_resignation(disk, state)).await;
+        disk.seal(head.epoch);
+        head.peers().iter().for_each(|peer| disk.io.send(*peer, Message::Rescue(disk.log_id(head.epoch))));
     }
 }
 

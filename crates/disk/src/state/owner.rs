@@ -25,6 +25,8 @@ pub(crate) struct Owner {
     pub marks: Option<Marks>,
     /// The pieces up to this one are logged without waiting for the interval.
     pub hurried: u64,
+    /// When its last batch ended.
+    pub logged_at: Time,
     pub alterations: VecDeque<Alteration>,
     /// A reset or revert doesn't count yet, so nothing may be read (D12).
     pub is_replacing: bool,
@@ -78,6 +80,7 @@ impl Owner {
             // Inherited writes have waited already, and a disk that keeps moving must still be logged.
             hurried: stream.inherited(),
             stream,
+            logged_at: Time::default(),
             alterations: VecDeque::new(),
             is_replacing: false,
             upkeep: Upkeep::Idle(None),

@@ -7,7 +7,7 @@ use super::shared::Shared;
 use crate::interface::client::ConnectionId;
 use crate::interface::head::Head;
 use crate::interface::message::{Append, Holding, LogId, Message};
-use blockpool_block::{Block, BlockAddr, Incarnation};
+use blockpool_block::{Block, BlockAddr, Incarnation, Time};
 use blockpool_store::Position;
 use std::collections::VecDeque;
 
@@ -49,6 +49,8 @@ struct Follower {
     answer: Option<(Position, u64)>,
     has_no_room: bool,
     stalled_ticks: u32,
+    /// When a piece was sent that had none before it on its way. Loss may delay writes, and spare the heartbeats.
+    timed_since: Option<Time>,
 }
 
 impl Stream {
@@ -62,8 +64,8 @@ impl Stream {
         let follower = |&host: &Incarnation| {
             shared.link(host).logs.insert(log);
             let was_holder = former.holders().any(|holder| holder == host);
-            let (sent, held, whole_through, answer, has_no_room, stalled_ticks) = Default::default();
-            Follower { host, was_holder, sent, held, whole_through, answer, has_no_room, stalled_ticks }
+            let (sent, held, whole_through, answer, has_no_room, stalled_ticks, timed_since) = Default::default();
+            Follower { host, was_holder, sent, held, whole_through, answer, has_no_room, stalled_ticks, timed_since }
         };
         Stream {
             log,
@@ -164,6 +166,9 @@ impl Stream {
                 let append = Append { log: self.log, sequence, opening, is_copy, spent: link.spent(), writes };
                 io.send(follower.host, Message::Append(append));
                 follower.sent = sequence;
+                if !is_copy && sequence == follower.held + 1 {
+                    follower.timed_since = Some(io.now());
+                }
                 shared.agenda.borrow_mut().streaming.insert(self.log.disk);
             }
         }
@@ -176,7 +181,7 @@ impl Stream {
         }
     }
 
-    pub fn handle_holding(&mut self, peer: Incarnation, holding: Holding) {
+    pub fn handle_holding(&mut self, shared: &Shared, peer: Incarnation, holding: Holding) {
         let numbered = self.committed + self.pending.len() as u64;
         let Some(follower) = self.followers.iter_mut().find(|follower| follower.host == peer) else { return };
         match holding {
@@ -184,6 +189,10 @@ impl Stream {
                 if sequence > follower.held {
                     (follower.held, follower.has_no_room, follower.stalled_ticks) = (sequence, false, 0);
                     follower.sent = follower.sent.max(sequence);
+                    if let Some(since) = follower.timed_since.take() {
+                        let delay = shared.io.now().since(since).saturating_sub(shared.link(peer).longest_queue());
+                        shared.peers.borrow_mut().detector.request_delayed(peer, delay);
+                    }
                 }
                 let (old_mark, first_term) = follower.answer.unwrap_or((mark, term));
                 follower.answer = Some((mark.max(old_mark), first_term));

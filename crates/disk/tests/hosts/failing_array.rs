@@ -101,7 +101,8 @@ fn sessions_opened_beside(error: ArrayError) -> u64 {
         rig.scatter(*client, 0..64);
         rig.run_millis(170);
     }
-    rig.run(30);
+    // Write-back begins after 25 s.
+    rig.run(25 + 30);
     let before = rig.stats(0).sessions_opened;
     rig.scatter(client, spread(1000));
     rig.run(120);

@@ -286,7 +286,7 @@ impl Rig {
             if let Some(found) = found(self) {
                 return found;
             }
-            assert!(self.now < deadline, "{:#?}", self.hosts.iter().flatten().map(Disks::disks).collect::<Vec<_>>());
+            assert!(self.now < deadline, "{:?}", self.hosts.iter().flatten().map(Disks::disks).collect::<Vec<_>>());
             self.step();
         }
     }
