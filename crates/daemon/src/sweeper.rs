@@ -1,12 +1,17 @@
-//! Looks after the disks that no host looks after (D6). A look reads etcd's entry of every disk, so only the first
-//! member of each cell does it. The same look counts the attachments whose hosts are gone, for the metrics.
+//! Looks after what no host looks after: disks whose holders have all ended, closed disks whose upkeep is undone (D6),
+//! and the drafts of interrupted commands. The same look counts the attachments whose hosts are gone, for the metrics.
+//!
+//! A look reads etcd's entry of every disk, so only the first member of each cell does it. A disk that needs nothing
+//! costs the array nothing.
 
 use super::fence_agent::FenceAgent;
 use super::mailbox::Mailbox;
 use blockpool_array::Array;
-use blockpool_block::{DiskId, HostId, Incarnation, Set};
-use blockpool_cluster::etcd::{Etcd, EtcdError, Roster};
-use blockpool_disk::{Command, Head};
+use blockpool_block::{Cell, DiskId, Folder, FolderOp, FolderReply, HostId, Incarnation, Map, SessionId, Set};
+use blockpool_cluster::etcd::{Etcd, EtcdError, Named, Roster};
+use blockpool_disk::{Command, Head, Tenure};
+use futures::stream::{self, FuturesUnordered, StreamExt};
+use rand::seq::SliceRandom;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,9 +20,16 @@ use tokio::time::{sleep, timeout};
 
 /// Guests and commands have this long to take a disk themselves.
 const PAUSE: Duration = Duration::from_secs(10);
+/// Each look ends the work of the last and begins in a new order, so disks that hang don't keep the others waiting.
 const LOOK_EVERY: Duration = Duration::from_secs(300);
 /// While attachments are stranded, so that their alert ends soon after the last has been replaced.
-const LOOK_AT_STRANDED_EVERY: Duration = Duration::from_secs(30);
+const COUNT_STRANDED_EVERY: Duration = Duration::from_secs(30);
+/// A whole site's disks may be abandoned, and one host must not take them all at once. So many are tried in each pause.
+const ABANDONED_AT_ONCE: usize = 8;
+/// Each holds a job's blocks in memory.
+const CLOSED_AT_ONCE: usize = 2;
+/// A command that has lost its claim has ended long before.
+const DRAFTS_EVERY: Duration = Duration::from_secs(3600);
 
 pub struct Sweeper {
     pub me: Incarnation,
@@ -31,56 +43,159 @@ pub struct Sweeper {
 /// How many attachments each host has that is not a member, by its name.
 pub type Stranded = BTreeMap<String, usize>;
 
+type Disks = Vec<(DiskId, Head)>;
+
 impl Sweeper {
-    pub async fn run(self, mut members: watch::Receiver<Arc<Roster>>) {
+    pub async fn run(self, members: watch::Receiver<Arc<Roster>>) {
+        tokio::select! {
+            () = self.sweep_disks(members.clone()) => {}
+            () = self.sweep_drafts(members) => {}
+        }
+    }
+
+    fn is_first(&self, roster: &Roster) -> bool {
+        roster.hosts.iter().filter(|live| !live.member.leaving).map(|live| live.member.id).min() == Some(self.me)
+    }
+
+    async fn sweep_disks(&self, mut members: watch::Receiver<Arc<Roster>>) {
         loop {
             sleep(PAUSE).await;
             let roster = members.borrow_and_update().clone();
-            let first = roster.hosts.iter().filter(|live| !live.member.leaving).map(|live| live.member.id).min();
-            if first != Some(self.me) {
+            let (abandoned, closed) = if self.is_first(&roster) {
+                let Ok((disks, members)) = self.look().await else { continue };
+                neglected(disks, &members, roster.cell)
+            } else {
                 self.stranded.send_replace(Stranded::new());
-            } else if self.look().await.is_err() {
-                continue;
-            }
-            let rest = if self.stranded.borrow().is_empty() { LOOK_EVERY } else { LOOK_AT_STRANDED_EVERY };
-            if let Ok(Err(_)) = timeout(rest, members.changed()).await {
-                return;
+                Default::default()
+            };
+            let work = futures::future::join3(
+                self.tidy(abandoned, ABANDONED_AT_ONCE, PAUSE),
+                self.tidy(closed, CLOSED_AT_ONCE, Duration::ZERO),
+                self.keep_counting_stranded(),
+            );
+            tokio::select! {
+                change = members.changed() => if change.is_err() { return },
+                _ = timeout(LOOK_EVERY, work) => {}
             }
         }
     }
 
-    async fn look(&self) -> Result<(), EtcdError> {
-        let heads = Vec::from_iter(self.etcd.witnesses().await?.into_iter().map(|(disk, entry)| (disk, entry.head)));
+    async fn look(&self) -> Result<(Disks, Set<Incarnation>), EtcdError> {
+        let disks = Disks::from_iter(self.etcd.witnesses().await?.into_iter().map(|(disk, entry)| (disk, entry.head)));
         // The members are read last, so that an owner which has only just joined is among them.
         let members = Set::from_iter(self.etcd.members().await?.iter().map(|live| live.member.id));
-        self.stranded.send_replace(self.count_stranded(&heads, &members).await?);
-        for (disk, head) in heads {
-            let is_abandoned = head.owner().is_some() && head.holders().all(|holder| !members.contains(&holder));
-            if is_abandoned && self.fence(&head).await {
-                _ = timeout(PAUSE, self.mailbox.command(disk, Command::Tidy)).await;
-            }
-        }
-        Ok(())
-    }
-
-    async fn fence(&self, head: &Head) -> bool {
-        let Some(session) = head.home_writer else { return true };
-        let result = self.array.fence(session).await;
-        if let (Err(blockpool_array::Error::Silent), Some(agent)) = (&result, self.fence_agent.clone()) {
-            tokio::spawn(async move { agent.handle_silence(session).await });
-        }
-        result.is_ok()
-    }
-
-    async fn count_stranded(
-        &self,
-        heads: &[(DiskId, Head)],
-        members: &Set<Incarnation>,
-    ) -> Result<Stranded, EtcdError> {
         let (live, mut counts) = (Set::from_iter(members.iter().map(|id| id.host)), BTreeMap::<HostId, usize>::new());
-        let hosts = heads.iter().flat_map(|(_, head)| head.attachments.iter()).map(|attachment| attachment.host);
+        let hosts = disks.iter().flat_map(|(_, head)| head.attachments.iter()).map(|attachment| attachment.host);
         hosts.filter(|host| !live.contains(host)).for_each(|host| *counts.entry(host).or_default() += 1);
         let entries = if counts.is_empty() { Vec::new() } else { self.etcd.hosts().await? };
-        Ok(entries.into_iter().filter_map(|entry| Some((entry.name, *counts.get(&entry.id.host)?))).collect())
+        let named = entries.into_iter().filter_map(|entry| Some((entry.name, *counts.get(&entry.id.host)?)));
+        self.stranded.send_replace(named.collect());
+        Ok((disks, members))
+    }
+
+    /// Never ends.
+    async fn keep_counting_stranded(&self) {
+        loop {
+            sleep(COUNT_STRANDED_EVERY).await;
+            if !self.stranded.borrow().is_empty() {
+                _ = self.look().await;
+            }
+        }
+    }
+
+    /// A plain disk waits here for the fence of its last writer. Before that, a takeover could write nothing back, and
+    /// would only make the disk need a reopen after a power cut.
+    async fn tidy(&self, mut disks: Disks, at_once: usize, least_each: Duration) {
+        disks.shuffle(&mut rand::rng());
+        let mut by_writer = Map::<Option<SessionId>, Vec<DiskId>>::default();
+        disks.into_iter().for_each(|(disk, head)| by_writer.entry(head.home_writer).or_default().push(disk));
+        let fenced = FuturesUnordered::from_iter(by_writer.into_iter().map(|(writer, disks)| async move {
+            if let Some(session) = writer {
+                self.wait_for_fence(session).await;
+            }
+            stream::iter(disks)
+        }));
+        let tidy = |disk: DiskId| async move {
+            match tokio::join!(self.mailbox.command(disk, Command::Tidy), sleep(least_each)).0 {
+                Some(Err(error)) => tracing::debug!("can't tidy disk {:016x}: {error}", disk.0),
+                _ => tracing::debug!("tidied disk {:016x}", disk.0),
+            }
+        };
+        fenced.flatten().for_each_concurrent(at_once, tidy).await;
+    }
+
+    /// Only while the holder is silent. Any other failure is left to the disk.
+    async fn wait_for_fence(&self, session: SessionId) {
+        while self.array.fence(session).await == Err(blockpool_array::Error::Silent) {
+            if let Some(agent) = self.fence_agent.clone() {
+                tokio::spawn(async move { agent.handle_silence(session).await });
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// A command claims its name before it makes its draft. One that has had no claim at two looks in a row goes.
+    async fn sweep_drafts(&self, members: watch::Receiver<Arc<Roster>>) {
+        let mut earlier = Set::default();
+        loop {
+            sleep(DRAFTS_EVERY).await;
+            let is_first = self.is_first(&members.borrow());
+            let unclaimed = if is_first { self.unclaimed_drafts().await.unwrap_or_default() } else { Set::default() };
+            for disk in unclaimed.intersection(&earlier) {
+                let removed = self.array.folder(FolderOp::RemoveFolder { folder: Folder::Draft(*disk) }).await;
+                tracing::info!(?removed, "an interrupted command has left the draft {:016x}", disk.0);
+            }
+            earlier = unclaimed;
+        }
+    }
+
+    async fn unclaimed_drafts(&self) -> Option<Set<DiskId>> {
+        let Ok(FolderReply::Folders(folders)) = self.array.folder(FolderOp::ListFolders).await else { return None };
+        let mut drafts =
+            Set::from_iter(folders.into_iter().filter(|it| matches!(it, Folder::Draft(_))).map(Folder::disk));
+        for name in self.etcd.names().await.ok()? {
+            if let Named::Claimed(claim) = name.named {
+                drafts.remove(&DiskId(claim.volume.0));
+            }
+        }
+        Some(drafts)
+    }
+}
+
+/// The open disks that have no holder left, and the closed ones that need upkeep. Cells share disks out as they do hosts.
+fn neglected(disks: Disks, members: &Set<Incarnation>, cell: Cell) -> (Disks, Disks) {
+    let is_neglected = |head: &Head| match head.tenure {
+        Tenure::Open { .. } => head.holders().all(|holder| !members.contains(&holder)),
+        Tenure::Closed => head.needs_upkeep,
+        Tenure::Deleted => false,
+    };
+    let ours = disks.into_iter().filter(|(disk, head)| cell.contains(HostId(disk.0 as u32)) && is_neglected(head));
+    ours.partition(|(_, head)| head.tenure != Tenure::Closed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::first_head;
+
+    #[test]
+    fn each_neglected_disk_falls_to_one_cell_and_no_other_disk_to_any() {
+        let [live, ended] = [1, 2].map(|run| Incarnation { host: HostId(1), run });
+        let kinds = [
+            (Tenure::Open { owner: ended, peers: vec![] }, false),
+            (Tenure::Closed, true),
+            (Tenure::Closed, false),
+            (Tenure::Open { owner: ended, peers: vec![live] }, true),
+            (Tenure::Deleted, true),
+        ];
+        let heads = kinds.map(|(tenure, needs_upkeep)| Head { tenure, needs_upkeep, ..first_head() });
+        let disks = Disks::from_iter((0..100).map(DiskId).zip(heads.into_iter().cycle()));
+        let (abandoned, closed): (Vec<_>, Vec<_>) =
+            Cell::all(2).map(|cell| neglected(disks.clone(), &Set::from_iter([live]), cell)).unzip();
+        for (first, found) in [(0, abandoned), (1, closed)] {
+            let mut found = Vec::from_iter(found.concat().into_iter().map(|(disk, _)| disk.0));
+            found.sort();
+            assert_eq!(found, Vec::from_iter((first..100).step_by(5)));
+        }
     }
 }
