@@ -1,10 +1,10 @@
 //! Accepts connections from callers who have proved nothing yet, and bounds their number and their time (R30).
 
+use blockpool_cluster::tls::Knock;
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -24,6 +24,8 @@ const PLACES_PER_MACHINE: usize = MAX_EXCHANGES / 8;
 const MAX_KNOWN_MACHINES: usize = 1 << 16;
 /// Accepting fails when descriptors run out, and would fail again at once.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// More than the TLS hello of a host or an operator.
+const FIRST_BYTES: usize = 512;
 
 /// Where a caller is.
 pub trait Address: std::fmt::Debug + Send + 'static {
@@ -42,18 +44,34 @@ impl Address for tokio::net::unix::SocketAddr {
     }
 }
 
-/// Whether a caller has sent anything. Its exchange tells the acceptor.
+/// What a caller has sent so far. Its exchange tells the acceptor.
 #[derive(Clone, Default)]
-pub struct Heard(Arc<AtomicBool>);
+pub struct Heard(Arc<Mutex<Said>>);
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Said {
+    #[default]
+    Nothing,
+    Something,
+    Knock,
+}
 
 impl Heard {
     pub fn note(&self) {
-        self.0.store(true, Ordering::Relaxed);
+        *self.said() = Said::Something;
     }
 
-    /// For a protocol in which the caller speaks first.
-    pub async fn await_first_byte(&self, socket: &TcpStream) -> io::Result<()> {
-        socket.peek(&mut [0]).await.map(|_| self.note())
+    /// For a protocol in which the caller speaks first, and in which honest callers may knock.
+    pub async fn await_first_bytes(&self, socket: &TcpStream, knock: Option<Knock>) -> io::Result<()> {
+        let mut first = [0; FIRST_BYTES];
+        let length = socket.peek(&mut first).await?;
+        let has_knocked = knock.is_some_and(|knock| first[..length].windows(knock.len()).any(|it| it == knock));
+        *self.said() = if has_knocked { Said::Knock } else { Said::Something };
+        Ok(())
+    }
+
+    fn said(&self) -> MutexGuard<'_, Said> {
+        self.0.lock().expect("not poisoned")
     }
 }
 
@@ -93,7 +111,7 @@ pub async fn accept_forever<S, A: Address, Accept, Exchange>(
         }
         if places.available_permits() == 0 {
             let known = known.lock().expect("not poisoned");
-            let callers = running.iter().map(|other| (other.machine, other.heard.0.load(Ordering::Relaxed)));
+            let callers = running.iter().map(|other| (other.machine, *other.heard.said()));
             if let Some(loser) = running.remove(stranger_who_gives_way(&Vec::from_iter(callers), &known)) {
                 loser.task.abort();
             }
@@ -119,12 +137,19 @@ pub async fn accept_forever<S, A: Address, Accept, Exchange>(
     }
 }
 
-/// Spares the `known` machines, which have completed an exchange before, if most callers are from others.
-fn stranger_who_gives_way(callers: &[(Option<IpAddr>, bool)], known: &HashSet<IpAddr>) -> usize {
-    let is_stranger =
-        |(_, (machine, _)): &(usize, (Option<IpAddr>, bool))| !machine.is_some_and(|it| known.contains(&it));
-    let (places, strangers): (Vec<_>, Vec<_>) = callers.iter().copied().enumerate().filter(is_stranger).unzip();
-    if 2 * strangers.len() > callers.len() { places[who_gives_way(&strangers)] } else { who_gives_way(callers) }
+/// Spares those who have knocked, and then the `known` machines, which have completed an exchange before. Each holds
+/// only while they are fewer than the others, since they may be the flood themselves.
+fn stranger_who_gives_way(callers: &[(Option<IpAddr>, Said)], known: &HashSet<IpAddr>) -> usize {
+    let mut places = Vec::from_iter(0..callers.len());
+    let mut spare = |is_spared: &dyn Fn(usize) -> bool| {
+        if 2 * places.iter().filter(|place| is_spared(**place)).count() < places.len() {
+            places.retain(|place| !is_spared(*place));
+        }
+    };
+    spare(&|place| callers[place].1 == Said::Knock);
+    spare(&|place| callers[place].0.is_some_and(|machine| known.contains(&machine)));
+    let strangers = Vec::from_iter(places.iter().map(|place| (callers[*place].0, callers[*place].1 != Said::Nothing)));
+    places.get(who_gives_way(&strangers)).copied().unwrap_or(0)
 }
 
 /// Takes each caller's machine and whether it has spoken, oldest first. The oldest of those that look like the flood

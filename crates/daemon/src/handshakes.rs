@@ -13,6 +13,7 @@ use blockpool_array::Array;
 use blockpool_block::{DiskId, Incarnation};
 use blockpool_cluster::links::{self, Answer, Caller, Question};
 use blockpool_cluster::socket::Established;
+use blockpool_cluster::tls::Knock;
 use blockpool_disk::{Command, CommandError};
 use blockpool_nbd::{ExportInfo, Exports, Handshake, Outcome, Tls};
 use rustls::ServerConfig;
@@ -41,11 +42,11 @@ pub struct Handshakes {
 }
 
 impl Handshakes {
-    pub async fn serve_port(self, listener: TcpListener, tls: Arc<ServerConfig>, me: Incarnation) {
+    pub async fn serve_port(self, listener: TcpListener, tls: Arc<ServerConfig>, knock: Knock, me: Incarnation) {
         accept_forever(
             PORT_TIMEOUT,
             || listener.accept(),
-            |socket, heard| self.clone().greet_caller(socket, heard, tls.clone(), me),
+            |socket, heard| self.clone().greet_caller(socket, heard, tls.clone(), knock, me),
         )
         .await;
     }
@@ -73,9 +74,10 @@ impl Handshakes {
         socket: TcpStream,
         heard: Heard,
         tls: Arc<ServerConfig>,
+        knock: Knock,
         me: Incarnation,
     ) -> io::Result<()> {
-        heard.await_first_byte(&socket).await?;
+        heard.await_first_bytes(&socket, Some(knock)).await?;
         match links::answer(tls, socket, me).await? {
             Caller::Host(greeted) => self.mailbox.post(Event::Answered(Box::new(greeted))),
             Caller::Operator(stream) => {

@@ -101,7 +101,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     let serve_metrics =
         |listener| metrics::serve(listener, mailbox.clone(), FormerOwners::new(array.clone()), stranded);
     listeners.metrics.map(serve_metrics).map(tokio::spawn);
-    tls_thread.spawn(handshakes.serve_port(listeners.port, port_tls, me));
+    tls_thread.spawn(handshakes.serve_port(listeners.port, port_tls, credentials.knock()?, me));
 
     let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
     let departure =

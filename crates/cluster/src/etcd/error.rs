@@ -39,7 +39,14 @@ pub enum EtcdError {
 impl EtcdError {
     /// Whether etcd is to be treated as down, which disks in use outlive.
     pub fn is_transient(&self) -> bool {
-        matches!(self, EtcdError::Unreachable(_) | EtcdError::Full | EtcdError::Restored | EtcdError::Replaced | EtcdError::Recovering)
+        matches!(
+            self,
+            EtcdError::Unreachable(_)
+                | EtcdError::Full
+                | EtcdError::Restored
+                | EtcdError::Replaced
+                | EtcdError::Recovering
+        )
     }
 }
 

@@ -11,6 +11,10 @@ use std::sync::Arc;
 
 type Reason = Box<dyn std::error::Error>;
 
+/// The first message of a host or an operator has these bytes, as its application protocol. They come from the root
+/// certificate, which no handshake sends, so a flood of strangers lacks them. They admit nobody (R30).
+pub type Knock = [u8; 32];
+
 /// What [`Authority::enrol`](super::Authority::enrol) gave a host or an operator.
 #[derive(Clone)]
 pub struct Credentials {
@@ -51,12 +55,21 @@ impl Credentials {
         self.try_server(&root_pem).map(Arc::new).map_err(|reason| self.unusable(reason))
     }
 
+    pub fn knock(&self) -> Result<Knock, TlsError> {
+        self.try_knock().map_err(|reason| self.unusable(reason))
+    }
+
+    fn try_knock(&self) -> Result<Knock, Reason> {
+        Ok(blake3::derive_key("blockpool knock", &CertificateDer::from_pem_slice(self.ca_pem.as_bytes())?))
+    }
+
     fn try_client(&self) -> Result<ClientConfig, Reason> {
         let (chain, key) = self.identity()?;
         let mut config = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots(&self.ca_pem)?)
             .with_client_auth_cert(chain, key)?;
+        config.alpn_protocols = vec![self.try_knock()?.into()];
         config.resumption = rustls::client::Resumption::disabled();
         Ok(config)
     }

@@ -9,7 +9,7 @@ mod credentials;
 
 pub use accept::accept;
 pub use authority::Authority;
-pub use credentials::Credentials;
+pub use credentials::{Credentials, Knock};
 
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;

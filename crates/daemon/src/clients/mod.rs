@@ -203,7 +203,8 @@ impl Clients {
     /// Leaves out the connections that wait for their own client, or for a handover.
     pub fn longest_waits(&self, now: blockpool_block::Time) -> BTreeMap<String, std::time::Duration> {
         let mut waits = BTreeMap::new();
-        let awaited = self.connections.iter().filter(|(id, it)| !self.incoming.contains_key(id) && !it.waits_for_client());
+        let awaited =
+            self.connections.iter().filter(|(id, it)| !self.incoming.contains_key(id) && !it.waits_for_client());
         for (export, arrived) in awaited.filter_map(|(_, it)| Some((&it.export, it.transmission.oldest_arrival()?))) {
             let longest = waits.entry(export.to_string()).or_default();
             *longest = now.since(arrived).max(*longest);

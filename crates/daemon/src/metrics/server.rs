@@ -41,7 +41,7 @@ pub async fn serve(
 }
 
 async fn serve_one_request(socket: TcpStream, heard: Heard, sources: Arc<Sources>) -> io::Result<()> {
-    heard.await_first_byte(&socket).await?;
+    heard.await_first_bytes(&socket, None).await?;
     let service = service_fn(|request| respond(request, &sources));
     let mut http = http1::Builder::new();
     http.keep_alive(false).max_buf_size(MAX_HEADER_BYTES);

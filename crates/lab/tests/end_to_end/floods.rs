@@ -1,6 +1,7 @@
 //! Thousands of abusive connections neither take a host's memory nor lock honest callers out.
 
 use crate::harness::{Cluster, MIB, Run, Workload, assert_same, nbd, random_bytes, tool, wait_until};
+use blockpool_cluster::links::HostClient;
 use blockpool_config::Config;
 use blockpool_lab::cluster::Node;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -126,6 +127,36 @@ fn silent_strangers_who_always_call_again_do_not_keep_the_operator_out() {
         cluster.command(&["status"]).start().finish().stdout.contains("OK: 3 of 3 hosts up")
     });
     assert_kept_to_its_memory(&cluster);
+}
+
+/// A relay passes the operator's first message on, and the rest only after more strangers have called than have places.
+#[test]
+fn strangers_who_speak_from_the_operators_own_machine_do_not_push_its_handshake_out() {
+    let cluster = small_cluster();
+    let config = Config::load(&cluster.dir().join("config/host-0.toml")).unwrap();
+    let (port, credentials) = (config.host().unwrap().listen, config.credentials().unwrap());
+    let relay = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = relay.local_addr().unwrap();
+    std::thread::spawn(move || {
+        let (mut operator, mut host) = (relay.accept().unwrap().0, TcpStream::connect(port).unwrap());
+        let mut hello = [0; 4096];
+        let length = operator.read(&mut hello).unwrap();
+        host.write_all(&hello[..length]).unwrap();
+        let call = |words: &[u8]| {
+            let mut stranger = TcpStream::connect(port).unwrap();
+            _ = stranger.write_all(words);
+            stranger
+        };
+        let _strangers = Vec::from_iter((0..600).map(|_| call(&hello[..5])));
+        // The last of them has been accepted once a later call has ended.
+        _ = call(b"GET / HTTP/1.0\r\n\r\n").read(&mut [0]);
+        std::thread::scope(|scope| {
+            scope.spawn(|| std::io::copy(&mut &host, &mut &operator));
+            _ = std::io::copy(&mut &operator, &mut &host);
+        });
+    });
+    let status = async { HostClient::connect(address, &credentials).await?.status().await };
+    assert_eq!(tokio::runtime::Runtime::new().unwrap().block_on(status).unwrap().name, "host-0");
 }
 
 /// A guest's read of the array waits for the background thread, and waited there behind every stranger's handshake.

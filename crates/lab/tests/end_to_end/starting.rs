@@ -52,6 +52,27 @@ fn a_configuration_that_asks_for_polling_starts_with_a_warning() {
 }
 
 #[test]
+fn a_cache_that_is_larger_than_the_machine_is_refused() {
+    let cluster = Cluster::start();
+    cluster.kill(Node::Host(0)).unwrap();
+    let all = <procfs::Meminfo as procfs::Current>::current().unwrap().mem_total;
+    assert!(refusal(&configuration(&cluster, "large", |host| host.memory = all)).contains("lower host.memory"));
+}
+
+#[test]
+fn a_second_daemon_keeps_off_a_hosts_socket_also_once_that_has_been_removed() {
+    let cluster = Cluster::start();
+    let intruder = configuration(&cluster, "intruder", |host| {
+        move_elsewhere(host);
+        (host.name, host.nbd_socket) = ("intruder".into(), cluster.socket(0).into());
+    });
+    assert!(refusal(&intruder).contains("another daemon is using that socket"));
+    UnixStream::connect(cluster.socket(0)).unwrap();
+    std::fs::remove_file(cluster.socket(0)).unwrap();
+    assert!(refusal(&intruder).contains("another daemon is using that socket"));
+}
+
+#[test]
 fn a_second_daemon_with_a_hosts_name_is_refused_whether_that_host_answers_or_not() {
     let cluster = Cluster::start();
     let twin = configuration(&cluster, "twin", move_elsewhere);
