@@ -36,6 +36,8 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(20);
 
 enum Phase {
     Serving,
+    /// It takes no new clients.
+    Lingering,
     /// With those who wait to hear that it has left.
     Leaving(Vec<oneshot::Sender<()>>),
     Left,
@@ -307,6 +309,13 @@ impl Driver {
                 _ = operator.send(());
             }
             Event::Holds(blocks, operator) => drop(operator.send(self.host.holds(&blocks))),
+            Event::Linger(asker) => {
+                if let Phase::Serving = self.phase {
+                    self.phase = Phase::Lingering;
+                    self.tell_host(Input::LogNow(true));
+                }
+                _ = asker.send(self.clients.has_guests());
+            }
             Event::Leave(waiter) => self.leave(waiter),
             Event::Exit => self.phase = Phase::Exiting,
         }
@@ -318,7 +327,7 @@ impl Driver {
 
     fn leave(&mut self, waiter: oneshot::Sender<()>) {
         match &mut self.phase {
-            Phase::Serving => {
+            Phase::Serving | Phase::Lingering => {
                 self.phase = Phase::Leaving(vec![waiter]);
                 self.exchange_with_host();
                 self.tell_host(Input::Leave);

@@ -23,6 +23,7 @@ mod handshakes;
 mod heap;
 mod home_locks;
 mod lifecycle;
+mod lingering;
 mod listeners;
 mod log_limit;
 mod log_writer;

@@ -9,6 +9,7 @@ use super::fence_agent::{self, FenceAgent};
 use super::former_owners::FormerOwners;
 use super::handshakes::Handshakes;
 use super::home_locks::HomeLocks;
+use super::lingering::linger;
 use super::listeners::Listeners;
 use super::mailbox::{Event, Mailbox};
 use super::recovery::Presence;
@@ -104,8 +105,15 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     tls_thread.spawn(handshakes.serve_port(listeners.port, port_tls, credentials.knock()?, me));
 
     let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
-    let departure =
-        Departure { mailbox: mailbox.clone(), membership, presence, nbd, nbd_socket: host.nbd_socket.clone() };
+    let departure = Departure {
+        etcd: etcd.clone(),
+        array: array.clone(),
+        mailbox: mailbox.clone(),
+        membership,
+        presence,
+        nbd,
+        nbd_socket: host.nbd_socket.clone(),
+    };
     let ending = tokio::spawn(departure.when_asked(signals, evacuation));
 
     let background = BackgroundIo {
@@ -250,6 +258,8 @@ async fn follow_members(mut members: watch::Receiver<Arc<Roster>>, addresses: Ad
 }
 
 struct Departure {
+    etcd: Etcd,
+    array: Array,
     mailbox: Mailbox,
     membership: Membership,
     presence: Presence,
@@ -275,14 +285,24 @@ impl Departure {
         self.membership.set_leaving();
         let _ = std::fs::remove_file(&self.nbd_socket);
         self.nbd.shutdown().await;
-        while timeout(REMINDER_INTERVAL, self.mailbox.ask(Event::Leave)).await.is_err() {
-            self.say_what_remains().await;
-        }
+        self.leave(!has_cluster_ended).await;
         _ = tokio::join!(self.membership.leave(), self.presence.end(), sleep(LAST_WORDS));
         tracing::info!("left");
         self.mailbox.post(Event::Exit);
         ensure!(!has_cluster_ended, "the array has passed to a new cluster; start this daemon again to join that");
         Ok(())
+    }
+
+    async fn leave(&self, may_linger: bool) {
+        let mut left = std::pin::pin!(async {
+            if may_linger {
+                linger(&self.mailbox, &self.etcd, &self.array).await;
+            }
+            self.mailbox.ask(Event::Leave).await
+        });
+        while timeout(REMINDER_INTERVAL, &mut left).await.is_err() {
+            self.say_what_remains().await;
+        }
     }
 
     async fn say_what_remains(&self) {

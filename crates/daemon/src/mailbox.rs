@@ -48,6 +48,8 @@ pub enum Event {
     Warm(Image, oneshot::Sender<()>),
     ImageChecked(Image, oneshot::Sender<()>),
     Holds(Vec<Fingerprint>, oneshot::Sender<Vec<bool>>),
+    /// The host is about to leave. Answered at once, with whether a disk still has a client here.
+    Linger(oneshot::Sender<bool>),
     /// Answered once nothing depends on this host.
     Leave(oneshot::Sender<()>),
     /// From the bulk thread.

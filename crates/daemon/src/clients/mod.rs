@@ -127,6 +127,11 @@ impl Clients {
         connections_of(&self.by_token, token).any(|id| !self.connections[&id].has_departed())
     }
 
+    /// The same for any connection to a disk.
+    pub fn has_guests(&self) -> bool {
+        self.connections.values().any(|connection| connection.disk.is_some() && !connection.has_departed())
+    }
+
     pub fn poll_input(&mut self) -> Option<Input> {
         self.shared.inputs.pop_front()
     }
