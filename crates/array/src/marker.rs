@@ -4,12 +4,17 @@ use crate::Error;
 use blockpool_block::ClusterId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::fs::{File, TryLockError};
+use std::io::{self, Read};
 use std::ops::RangeInclusive;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 /// The version of everything that identifies volumes on the array, and of early markers.
 const FORMAT_VERSION: u32 = 1;
-/// The content is as in version 1. The number stops a `blockpool recover` that knows nothing of saved logs (R27).
-const MARKER_VERSION: u32 = 2;
+/// The content is as in version 1. The number stops the programs that store disks in another way (D14).
+const MARKER_VERSION: u32 = 3;
+pub(crate) const PATH: &str = ".blockpool/marker";
 const MARKER_VERSIONS: RangeInclusive<u32> = FORMAT_VERSION..=MARKER_VERSION;
 
 #[derive(Serialize, Deserialize)]
@@ -36,20 +41,59 @@ pub(crate) fn encode(cluster: ClusterId, draft: u64) -> Vec<u8> {
     line_of(MARKER_VERSION, Marker { cluster, draft })
 }
 
-/// The one byte, with its offset, that gives this cluster's early marker the present version. None for any other file.
-pub(crate) fn raising(bytes: &[u8], cluster: ClusterId) -> Option<(u64, u8)> {
-    let draft = from_versioned::<Marker>(bytes).ok().filter(|marker| marker.cluster == cluster)?.draft;
-    let raised = encode(cluster, draft);
-    let offset = raised.iter().position(u8::is_ascii_digit)?;
-    bytes.starts_with(&raised[..offset]).then_some((offset as u64, raised[offset]))
+/// A folder's marker of any version, locked so that only one upgrade runs at a time.
+pub struct MarkerFile {
+    file: File,
+    bytes: Vec<u8>,
+    cluster: ClusterId,
+}
+
+impl MarkerFile {
+    pub fn lock(folder: &Path) -> Result<MarkerFile, Error> {
+        let (path, mut bytes) = (folder.join(PATH), Vec::new());
+        let failed = |error| Error::NoMarker(format!("can't use {}: {error}; check the mount", path.display()));
+        let mut file = File::options().read(true).write(true).open(&path).map_err(failed)?;
+        file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Error::Failed("another `blockpool upgrade` is running".into()),
+            TryLockError::Error(error) => failed(error),
+        })?;
+        file.read_to_end(&mut bytes).map_err(failed)?;
+        Ok(MarkerFile { file, cluster: decode_any(&bytes)?, bytes })
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
+    pub fn is_raised(&self) -> bool {
+        version_of(&self.bytes) == Some(MARKER_VERSION)
+    }
+
+    /// Gives it the present version. That changes one byte in place, so it can't be torn.
+    pub fn raise(&self) -> io::Result<()> {
+        const _: () = assert!(MARKER_VERSION < 10);
+        let offset = self.bytes.iter().position(u8::is_ascii_digit).expect("a marker begins with its version");
+        self.file.write_all_at(MARKER_VERSION.to_string().as_bytes(), offset as u64)?;
+        self.file.sync_data()
+    }
 }
 
 pub(crate) fn decode(bytes: &[u8]) -> Result<ClusterId, Error> {
-    let is_newer =
-        serde_json::from_slice::<Version>(bytes).is_ok_and(|found| !MARKER_VERSIONS.contains(&found.version));
+    let is_old = "the array has the format of blockpool 0.2.0; drain and stop that, and run `blockpool upgrade` \
+                  (docs/upgrading.md)";
+    let cluster = decode_any(bytes)?;
+    if version_of(bytes) == Some(MARKER_VERSION) { Ok(cluster) } else { Err(Error::NoMarker(is_old.into())) }
+}
+
+fn decode_any(bytes: &[u8]) -> Result<ClusterId, Error> {
+    let is_newer = version_of(bytes).is_some_and(|version| !MARKER_VERSIONS.contains(&version));
     let advice = if is_newer { "" } else { "; remove .blockpool/marker there, and run `blockpool array init`" };
     let marker = parse::<Marker>(bytes, MARKER_VERSIONS);
     marker.map(|marker| marker.cluster).map_err(|why| Error::NoMarker(format!("the array's marker {why}{advice}")))
+}
+
+fn version_of(bytes: &[u8]) -> Option<u32> {
+    serde_json::from_slice(bytes).ok().map(|found: Version| found.version)
 }
 
 pub(crate) fn draft_of(bytes: &[u8]) -> Result<u64, String> {
@@ -89,25 +133,5 @@ fn parse<T: DeserializeOwned>(bytes: &[u8], known: RangeInclusive<u32>) -> Resul
         other => {
             Err(format!("has format {other}, and this program knows none after {}; upgrade blockpool", known.end()))
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// With no daemon to refuse it, only the marker could stop a `recover` that knows nothing of saved logs.
-    #[test]
-    fn an_older_recover_cannot_read_the_marker() {
-        #[derive(Deserialize)]
-        struct OlderMarker {
-            version: u32,
-            cluster: ClusterId,
-        }
-        let read = serde_json::from_slice::<OlderMarker>(&encode(ClusterId(7), 1));
-        assert!(
-            !read.is_ok_and(|it| it.version == 1 && it.cluster == ClusterId(7)),
-            "an older recover takes this array"
-        );
     }
 }

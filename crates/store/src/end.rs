@@ -26,6 +26,23 @@ pub struct End {
     pub given_up: Vec<FileName>,
 }
 
+/// The highest number of an epoch that has written to the folder. Only an epoch that was the head's writes, so a head
+/// with a lower number has gone back.
+pub async fn latest_epoch(io: &impl Io, disk: DiskId) -> Result<Option<u32>> {
+    let listed = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover }.list().await?;
+    let writer = |file| match file {
+        File::Numbered(file) => file,
+        File::Header(position) | File::Record(position) => FileId::of(position),
+    };
+    // A host may rescue a log whose rename never landed (S8).
+    Ok(listed
+        .into_iter()
+        .map(writer)
+        .filter(|file| file.number < FIRST_RESCUE_NUMBER)
+        .map(|file| file.epoch.number)
+        .max())
+}
+
 /// A whole rescue file of this epoch (S6, step 1). One whose files or mark are gone stands in for no holder.
 pub async fn find_rescue(io: &impl Io, disk: DiskId, epoch: Epoch) -> Result<Option<Position>> {
     let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover };

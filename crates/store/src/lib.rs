@@ -56,7 +56,7 @@ pub use codec::Codec;
 pub use cut::Cut;
 pub use delete::{delete_unneeded, record};
 pub use description::{Change, Description, Home, Snapshot};
-pub use end::{End, find_end, find_rescue};
+pub use end::{End, find_end, find_rescue, latest_epoch};
 pub use error::{Error, Result};
 pub use export::{Export, Piece};
 pub use extent::{Content, Extent, Place};

@@ -69,11 +69,6 @@ impl StandIn {
         ask(&mut self.connections.negotiate().await?, &command).await.map(drop)
     }
 
-    /// No stand-in outlives an upgrade.
-    pub async fn raise_marker(&self) -> Result<(), Error> {
-        Ok(())
-    }
-
     pub async fn read(&self, volume: &Volume, offset: u64, length: usize) -> Result<Bytes, Error> {
         let client = self.client(volume, None).await?;
         let present = within(volume.size_bytes, offset, length as u64)?;

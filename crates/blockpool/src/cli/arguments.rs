@@ -3,6 +3,7 @@
 //! Every switch here is off by default. A plain comment says what it gains, why it is off and when to use it. No gain was
 //! measured, unless the comment gives a figure. `--json` and `--watch` only choose the form of the output.
 
+use super::stored::{FolderArguments, ReadingCommand, ToleranceArguments};
 use blockpool_block::Token;
 use blockpool_cluster::tls;
 use clap::{Args, Parser, Subcommand, ValueEnum};
@@ -70,6 +71,19 @@ pub enum Command {
         #[arg(long)]
         folder_is_current: bool,
     },
+    /// Convert a drained and stopped cluster of version 0.2.0
+    ///
+    /// etcd and the array must run. A cluster that is not drained is refused, and nothing is changed. If it is
+    /// interrupted, run it again. See docs/upgrading.md.
+    Upgrade {
+        /// Only for version 0.1.0: the names and records that it had in etcd after its last drain
+        file: Option<PathBuf>,
+        /// The old cluster's etcd is lost: convert only the array, and then run `blockpool recover`
+        // Gains the upgrade of an array alone. Off, since only etcd shows a disk whose last writes were still in memory.
+        // Use it when that etcd is gone for good (journal/upgrading-to-folders.md).
+        #[arg(long, conflicts_with = "file")]
+        without_etcd: bool,
+    },
     #[command(flatten)]
     Cluster(ClusterCommand),
     /// Give disks to libvirt's VMs
@@ -118,13 +132,6 @@ pub enum ClusterCommand {
         // host must go and its VMs can't be moved (journal/departures.md).
         #[arg(long)]
         disconnect: bool,
-    },
-    /// Adopt the images and disks of a cluster of version 0.1.0, without reading them through
-    ///
-    /// Follow "Upgrading from 0.1.0" in the operator's guide. If it is interrupted, run it again.
-    Upgrade {
-        /// The names and records that the old cluster had in etcd after its last drain
-        file: PathBuf,
     },
     /// Stop missing a host that is gone for good
     Forget {
@@ -359,6 +366,8 @@ pub enum DiskCommands {
     #[command(flatten)]
     Managing(DiskCommand),
     #[command(flatten)]
+    Reading(ReadingCommand),
+    #[command(flatten)]
     Attaching(AttachmentCommand),
 }
 
@@ -417,44 +426,17 @@ pub enum DiskCommand {
     ///
     /// The disk is as after a power cut at the snapshot's instant, and has the settings that it had then. If its image
     /// is gone, that is restored too. The snapshot is only read, and a name that is in use is refused.
+    #[command(mut_arg("from", |from| from.required(true)))]
     Restore {
         /// The disk's name in the snapshot
         name: String,
-        /// The snapshot's folder
-        #[arg(long, value_name = "FOLDER")]
-        from: PathBuf,
         /// Give the new disk another name
         #[arg(long = "as", value_name = "NEW")]
         new_name: Option<String>,
-        /// The snapshot of a volume that is not a file in the folder, such as a LUN. It must be of the same instant
-        #[arg(long, value_name = "PATH")]
-        volume: Option<PathBuf>,
-        /// The disk's image, if that is gone and is not a file in the folder. It must have exactly the content that it had
-        #[arg(long, value_name = "PATH")]
-        image: Option<PathBuf>,
-        /// Take a volume or an image although nothing shows that it is the disk's, as for one that had grown or had no index
-        // Gains a restore from files that can't be checked. Off, since the wrong file gives a wrong disk without a
-        // word. Use it when the files' origin is known otherwise (journal/restore-takes-wrong-image.md).
-        #[arg(long)]
-        trust_files: bool,
-        /// The identity of the disk's volume, if the snapshot describes several disks of that name
-        #[arg(long, value_name = "ID", value_parser = |text: &str| u64::from_str_radix(text, 16))]
-        identity: Option<u64>,
-        /// The name of the disk's redo log in the folder, for a disk whose manifest is damaged or gone
-        #[arg(long, value_name = "FILE", conflicts_with = "identity")]
-        redo_log: Option<String>,
-        /// Go on without the blocks that are damaged or unreadable in the snapshot, and name each
-        // Gains all that is sound in a damaged snapshot. Off, since the guide deletes a disk once a trial restore has
-        // succeeded. Use it when there is no better snapshot (journal/bad-sector-defeats-both-notes.md).
-        #[arg(long)]
-        skip_bad_blocks: bool,
-        /// Leave the redo log out. Unless the disk was drained or write-through, it may be a mix of older and newer blocks.
-        /// A linked clone may have its image's content again where its guest has written zeros
-        // Gains a disk from a snapshot whose redo log is lost or unusable. Off, since the disk may be in no state that
-        // it ever had. Use it for a drained or write-through disk, or as the last resort
-        // (journal/clone-without-map-has-no-way-out.md).
-        #[arg(long)]
-        volume_only: bool,
+        #[command(flatten)]
+        from: FolderArguments,
+        #[command(flatten)]
+        tolerance: ToleranceArguments,
         #[command(flatten)]
         reuse: ReuseName,
     },

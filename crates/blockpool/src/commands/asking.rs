@@ -61,7 +61,12 @@ impl Operator {
     }
 
     /// The same. If a host is given, no other is asked.
-    pub(super) async fn command_at(&self, host: Option<&LiveHost>, disk: &DiskRecord, command: Command) -> Result<Verdict> {
+    pub(super) async fn command_at(
+        &self,
+        host: Option<&LiveHost>,
+        disk: &DiskRecord,
+        command: Command,
+    ) -> Result<Verdict> {
         let errand = Errand { operator: self, disk, command, began: Instant::now(), waiting: None, silent_since: None };
         Box::pin(errand.run(host)).await
     }
@@ -117,7 +122,9 @@ impl Errand<'_> {
                     self.bear(Some(trouble)).await?;
                 }
                 Setback::Unanswered(why) if matches!(self.command, Command::Create(_) | Command::Alter(_)) => {
-                    bail!("it is not known whether the command on disk {name} has worked: {why}; see `blockpool status`")
+                    bail!(
+                        "it is not known whether the command on disk {name} has worked: {why}; see `blockpool status`"
+                    )
                 }
                 Setback::Unsent(why) | Setback::Unanswered(why) => {
                     let silence = self.silent_since.get_or_insert_with(Instant::now).elapsed();
@@ -251,7 +258,7 @@ impl Errand<'_> {
         }
         if let Command::Drain = self.command {
             notice(&format!("still draining, since {why}; see `blockpool status`"));
-        } else if self.operator.shows_progress && std::io::stderr().is_terminal() {
+        } else if self.operator.bars == super::Bars::Shown && std::io::stderr().is_terminal() {
             eprintln!("still waiting, since {why}; see `blockpool status`");
         }
     }
@@ -312,7 +319,8 @@ fn array_trouble(host: &HostStatus, disk: &DiskRecord) -> Option<String> {
         let (part, trouble) = of_volume.or(host.array.folders.get(&disk.id).map(|trouble| ("folder", trouble)))?;
         Some((format!("the {part} of disk {}", disk.name), trouble))
     };
-    let (subject, trouble) = host.array.array.as_ref().map(|trouble| ("the array".to_owned(), trouble)).or_else(of_disk)?;
+    let (subject, trouble) =
+        host.array.array.as_ref().map(|trouble| ("the array".to_owned(), trouble)).or_else(of_disk)?;
     let what = match trouble {
         links::Trouble::Hung => "doesn't answer",
         links::Trouble::Missing(_) => "is missing on",

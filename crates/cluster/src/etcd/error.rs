@@ -26,8 +26,18 @@ pub enum EtcdError {
     Overtaken,
     #[error("etcd's key {key} can't be understood ({why}); check that every host runs a compatible version")]
     Malformed { key: String, why: String },
-    #[error("etcd holds the records of blockpool 0.1.0; see \"Upgrading from 0.1.0\" in docs/operations.md")]
+    #[error(
+        "etcd holds the records of blockpool 0.1.0; follow docs/upgrading.md, which ends with `blockpool upgrade FILE`"
+    )]
     WrittenByFirstVersion,
+    #[error(
+        "etcd holds the records of blockpool 0.2.0; drain and stop that, and run `blockpool upgrade` (docs/upgrading.md)"
+    )]
+    NotUpgraded,
+    #[error("`blockpool upgrade` has not finished; if it was interrupted, run it again")]
+    Upgrading,
+    #[error("another program has just written to etcd; stop it, and run `blockpool upgrade` again")]
+    ChangedAmidUpgrade,
     #[error("replicas is {mine} here but {agreed} on the running hosts; to change it, stop every host first")]
     ReplicasDiffer { mine: usize, agreed: usize },
     #[error("another daemon has registered under this host's name")]

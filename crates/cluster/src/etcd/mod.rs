@@ -6,11 +6,13 @@ mod cells;
 mod client;
 mod endpoints;
 mod error;
+mod identity;
 mod keys;
 mod lease;
 mod membership;
 mod rebuild;
 mod registry;
+mod upgrade;
 mod witnesses;
 
 pub use catalog::{Claim, Claimed, Fate, FormerDisk, Name, Named, Stage};
@@ -19,3 +21,4 @@ pub use error::EtcdError;
 pub use membership::{LiveHost, Membership, Roster};
 pub use rebuild::{Rebuild, Succession, Vacancy};
 pub use registry::{HostEntry, Whereabouts, host_id};
+pub use upgrade::OldEtcd;

@@ -3,9 +3,10 @@
 use super::BLOCK;
 use super::storage::Storage;
 use anyhow::{Context, Result, ensure};
-use blockpool_block::{Block, Fingerprint, Image, Volume};
+use blockpool_block::{Block, BlockRange, Fingerprint, Image, Volume};
 use blockpool_pool::index::{self, Builder, Layout, NO_BLOCK, Node};
 use blockpool_store::Error;
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 
 /// 16 MiB.
@@ -34,8 +35,22 @@ impl CheckedImage {
         Ok(checked)
     }
 
+    pub async fn open_if_any(storage: &Storage, image: Option<&Image>) -> Result<Option<CheckedImage>> {
+        OptionFuture::from(image.map(|image| CheckedImage::open(storage, image))).await.transpose()
+    }
+
+    /// Reads all of it. No range is longer than a page.
+    pub async fn bad_blocks(&self) -> Vec<BlockRange> {
+        let bad_in = async |page| {
+            let blocks = self.layout.blocks_of(page).zip(self.page(page).await);
+            let bad = Vec::from_iter(blocks.filter_map(|(at, block)| block.is_err().then_some(at)));
+            Vec::from_iter(bad.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[run.len() - 1] + 1))
+        };
+        stream::iter(0..self.layout.pages()).map(bad_in).buffered(PAGES_AT_ONCE as usize).concat().await
+    }
+
     /// Checks a copy of the image instead.
-    pub(super) fn at(self, copy: &Volume) -> CheckedImage {
+    pub fn at(self, copy: &Volume) -> CheckedImage {
         CheckedImage { volume: Volume { size_bytes: self.volume.size_bytes, ..copy.clone() }, ..self }
     }
 
@@ -66,7 +81,7 @@ impl CheckedImage {
             Ok(blocks) => blocks.into_iter().map(Some).collect(),
             // One bad sector fails a whole read, and must not take the other blocks with it.
             Err(_) => {
-                let read = async |at| self.storage.blocks(&self.volume, at..at + 1).await.ok()?.pop();
+                let read = async |at| self.storage.block(&self.volume, at).await.ok();
                 stream::iter(addresses.clone()).then(read).collect().await
             }
         };
@@ -100,7 +115,7 @@ impl CheckedImage {
         let block = match expected {
             NO_BLOCK => return None,
             Fingerprint::ZERO => Block::ZERO,
-            _ => self.storage.blocks(&self.layout.volume(), at..at + 1).await.ok()?.pop()?,
+            _ => self.storage.block(&self.layout.volume(), at).await.ok()?,
         };
         self.layout.verifies(node, expected, &block).then_some(block)
     }

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use blockpool_array::Array;
 use blockpool_block::{ArrayError, Block, BlockRange, DiskId, Folder, FolderOp, FolderResult, Volume};
 use blockpool_disk::{Head, Switches};
-use blockpool_store::{self as store, Chore, Cut, Description, Epoch, HomeOp, Io, Purpose, Settings, View, Writer};
+use blockpool_store::{self as store, Cut, Description, Epoch, HomeOp, Io, Purpose, Settings, View, Writer};
 
 /// 64 MiB, as in a host's batches (D5).
 const BATCH_ENTRIES: usize = 16 << 10;
@@ -17,10 +17,14 @@ const BATCHES_PER_WRITE_BACK: u64 = 16;
 ///
 /// After an error the caller removes [`Folder::Draft`] and [`Folder::Disk`], and never uses the id again.
 pub async fn make_folder(array: &Array, disk: DiskId, description: Description, switches: Switches) -> Result<Head> {
-    let needs_upkeep = description.home.as_ref().is_some_and(|home| !home.adopted.is_empty());
+    let needs_upkeep = is_adopted(&description);
     let epoch = Epoch { number: 1, nonce: rand::random() };
     let base = store::create(&Storage::of(array), disk, epoch, description).await?;
     publish(array, disk, Head { switches, needs_upkeep, ..Head::first(epoch, base) }).await
+}
+
+fn is_adopted(description: &Description) -> bool {
+    description.home.as_ref().is_some_and(|home| !home.adopted.is_empty())
 }
 
 async fn publish(array: &Array, disk: DiskId, head: Head) -> Result<Head> {
@@ -71,7 +75,8 @@ impl NewFolder {
         let (disk, base) = (self.writer.view().disk(), self.writer.view().position());
         let report = store::check(&self.draft, &View::open(&self.draft, &page_cache(), disk, base).await?).await?;
         ensure!(report.is_clean(), "the array doesn't give back what was just written to it");
-        publish(&self.array, disk, Head { switches, ..Head::first(self.epoch, base) }).await
+        let needs_upkeep = is_adopted(self.writer.view().description());
+        publish(&self.array, disk, Head { switches, needs_upkeep, ..Head::first(self.epoch, base) }).await
     }
 
     async fn append(&mut self) -> Result<()> {
@@ -86,10 +91,12 @@ impl NewFolder {
     async fn settle(&mut self) -> Result<()> {
         let NewFolder { draft, writer, .. } = self;
         writer.checkpoint(draft).await?;
-        while let Some(job) = writer.upkeep(writer.view().position(), true) {
+        // An adopted volume is not the draft's own, so only a host may write it (S13).
+        while !is_adopted(writer.view().description())
+            && let Some(job) = writer.upkeep(writer.view().position(), true)
+        {
             writer.commit(draft, &job.run(draft).await?).await?;
         }
-        assert_eq!(Chore::due_at(writer.view(), Settings::default(), true), None);
         store::delete_unneeded(draft, self.epoch, writer.view()).await?;
         Ok(())
     }

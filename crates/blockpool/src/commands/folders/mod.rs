@@ -7,7 +7,9 @@ mod storage;
 
 pub(super) use image::CheckedImage;
 pub(super) use making::{NewFolder, make_folder};
-pub(super) use reading::{Blocks, Reader, compare_home, copy_to_volume, open_closed, runs_of};
+pub(super) use reading::{
+    Blocks, Pieces, Reader, compare_home, copy_to_volume, open_closed, page_cache, runs_of, unreadable_in_image,
+};
 pub(super) use storage::{Backup, Storage};
 
 const BLOCK: u64 = blockpool_block::BLOCK_BYTES as u64;

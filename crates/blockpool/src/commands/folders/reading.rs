@@ -8,7 +8,7 @@ use blockpool_array::Array;
 use blockpool_block::{Block, BlockAddr, BlockRange, DiskId, Volume};
 use blockpool_disk::{Head, Tenure};
 use blockpool_pool::index::ENTRIES;
-use blockpool_store::{self as store, Export, PageCache, Piece, View};
+use blockpool_store::{self as store, Content, Export, PageCache, Piece, Purpose, View};
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{TryStreamExt, stream};
@@ -24,7 +24,7 @@ const WRITES_AT_ONCE: usize = 16;
 /// In order. Only zeros and errors span more than one block.
 pub type Blocks = Vec<(BlockRange, store::Result<Block>)>;
 
-pub(super) fn page_cache() -> PageCache {
+pub fn page_cache() -> PageCache {
     PageCache::new(PAGE_CACHE_BYTES)
 }
 
@@ -44,69 +44,78 @@ pub async fn compare_home(array: &Array, view: &View) -> Result<()> {
     let mut differs = report.unreadable_blocks > 0 || report.damaged_files.contains(&home.volume.name);
     // The map has no fingerprints for what the volume has from the image.
     if let Some(origin) = &view.description().origin {
-        let mut copy = Reader::new(&storage, view, Some(CheckedImage::open(&storage, origin).await?.at(&home.volume)));
-        while let Some(blocks) = copy.next().await {
-            differs |= blocks.iter().any(|(_, block)| block.is_err());
-        }
+        let bad = CheckedImage::open(&storage, origin).await?.at(&home.volume).bad_blocks().await;
+        differs |= !unreadable_in_image(&storage, view, &bad).await.is_empty();
     }
     ensure!(!differs, "its volume doesn't hold what was written; see `blockpool disk check`");
     Ok(())
 }
 
+/// Those of an image's bad blocks that the disk has not overwritten.
+pub async fn unreadable_in_image(storage: &Storage, view: &View, bad: &[BlockRange]) -> Vec<BlockRange> {
+    let mut unreadable = Vec::new();
+    for range in bad {
+        let extents = view.locate(storage, range.clone(), Purpose::Upkeep).await.into_iter();
+        unreadable.extend(extents.filter(|extent| extent.content == Content::Unwritten).map(|extent| extent.range));
+    }
+    unreadable
+}
+
 /// Fills and flushes a volume that reads as zeros, and that no host uses.
 pub async fn copy_to_volume(array: &Array, view: &View, volume: &Volume, bar: &ProgressBar) -> Result<()> {
     let storage = Storage::of(array);
-    let mut reader = Reader::whole(&storage, view).await?;
+    let image = CheckedImage::open_if_any(&storage, view.description().origin.as_ref()).await?;
+    let mut reader = Reader::new(&storage, Export::new(view), image);
     while let Some(blocks) = reader.next().await {
-        bar.set_position(blocks.last().map_or(0, |(range, _)| range.end * BLOCK));
-        let writes = stream::iter(runs_of(blocks)?.into_iter().map(Ok));
+        blocks.last().inspect(|(range, _)| bar.set_position(range.end * BLOCK));
+        let sound = blocks.into_iter().map(|(range, block)| match block {
+            Ok(block) => Ok((range, block)),
+            Err(error) => bail!("byte {} can't be read: {error}", range.start * BLOCK),
+        });
+        let writes = stream::iter(runs_of(sound.collect::<Result<_>>()?).into_iter().map(Ok));
         writes.try_for_each_concurrent(WRITES_AT_ONCE, |(offset, bytes)| array.store(volume, offset, bytes)).await?;
     }
     Ok(array.sync(volume).await?)
 }
 
 /// The offsets and the bytes of all that isn't zeros.
-pub fn runs_of(blocks: Blocks) -> Result<Vec<(u64, Bytes)>> {
-    let mut data = Vec::new();
-    for (range, block) in blocks {
-        match block {
-            Ok(block) => data.extend((!block.is_zero()).then_some((range.start, block))),
-            Err(error) => bail!("byte {} can't be read: {error}", range.start * BLOCK),
-        }
-    }
-    let runs = data.chunk_by(|a, b| a.0 + 1 == b.0).flat_map(|run| run.chunks(BLOCKS_PER_WRITE));
+pub fn runs_of(mut blocks: Vec<(BlockRange, Block)>) -> Vec<(u64, Bytes)> {
+    blocks.retain(|(_, block)| !block.is_zero());
+    let runs = blocks.chunk_by(|a, b| a.0.end == b.0.start).flat_map(|run| run.chunks(BLOCKS_PER_WRITE));
     let bytes = |run: &[(_, Block)]| run.iter().map(|(_, block)| &block[..]).collect::<Vec<_>>().concat().into();
-    Ok(runs.map(|run| (run[0].0 * BLOCK, bytes(run))).collect())
+    runs.map(|run| (run[0].0.start * BLOCK, bytes(run))).collect()
 }
 
-pub struct Reader<'a> {
+/// A disk's own blocks, as [`Export`] gives them.
+pub trait Pieces {
+    fn next(&mut self, storage: &Storage) -> impl Future<Output = Option<Vec<(BlockRange, store::Result<Piece>)>>>;
+}
+
+impl Pieces for Export<'_> {
+    async fn next(&mut self, storage: &Storage) -> Option<Vec<(BlockRange, store::Result<Piece>)>> {
+        Export::next(self, storage).await
+    }
+}
+
+pub struct Reader<'a, P> {
     storage: &'a Storage,
-    export: Export<'a>,
+    source: P,
     pieces: VecDeque<(BlockRange, store::Result<Piece>)>,
     image: Option<CheckedImage>,
     /// The image's blocks that were read last, and the address of the first.
     window: (BlockAddr, Vec<store::Result<Block>>),
 }
 
-impl<'a> Reader<'a> {
+impl<'a, P: Pieces> Reader<'a, P> {
     /// It leaves out the unwritten blocks, unless the image has them.
-    pub fn new(storage: &'a Storage, view: &'a View, image: Option<CheckedImage>) -> Reader<'a> {
-        Reader { storage, export: Export::new(view), pieces: VecDeque::new(), image, window: (0, Vec::new()) }
-    }
-
-    /// All that it leaves out is zeros.
-    pub async fn whole(storage: &'a Storage, view: &'a View) -> Result<Reader<'a>> {
-        let image = match &view.description().origin {
-            Some(origin) => Some(CheckedImage::open(storage, origin).await?),
-            None => None,
-        };
-        Ok(Reader::new(storage, view, image))
+    pub fn new(storage: &'a Storage, source: P, image: Option<CheckedImage>) -> Reader<'a, P> {
+        Reader { storage, source, pieces: VecDeque::new(), image, window: (0, Vec::new()) }
     }
 
     /// None at the disk's end.
     pub async fn next(&mut self) -> Option<Blocks> {
         if self.pieces.is_empty() {
-            self.pieces = self.export.next(self.storage).await?.into();
+            self.pieces = self.source.next(self.storage).await?.into();
         }
         let (mut blocks, image_end) = (Blocks::new(), self.image.as_ref().map_or(0, CheckedImage::blocks));
         while let Some((range, piece)) = self.pieces.pop_front() {

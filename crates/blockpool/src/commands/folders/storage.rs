@@ -1,7 +1,7 @@
 //! The array, or a backup of its folder, as the store sees it.
 
 use super::BLOCK;
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use blockpool_array::{Array, Error, LocalFolders, identity_link};
 use blockpool_block::{
     ArrayError, Block, DiskId, FolderError, FolderOp, FolderReply, FolderResult, Map, Volume, VolumeId,
@@ -9,12 +9,13 @@ use blockpool_block::{
 use blockpool_disk::Head;
 use blockpool_store::{HomeOp, Io, Purpose};
 use bytes::Bytes;
+use rustix::fs::{AtFlags, StatxFlags};
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 #[derive(Clone)]
 pub enum Storage {
@@ -27,7 +28,19 @@ pub enum Storage {
 pub struct Backup {
     path: PathBuf,
     folders: LocalFolders,
-    volumes: Mutex<Map<VolumeId, Arc<File>>>,
+    volumes: Mutex<Map<VolumeId, Arc<Placed>>>,
+}
+
+struct Placed {
+    file: File,
+    path: PathBuf,
+    changed: (i64, u32),
+}
+
+/// From the server, since NFS may answer from its cache for a minute.
+fn time_of_change(file: &File) -> io::Result<(i64, u32)> {
+    let found = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::MTIME)?;
+    Ok((found.stx_mtime.tv_sec, found.stx_mtime.tv_nsec))
 }
 
 impl Backup {
@@ -36,44 +49,59 @@ impl Backup {
         Ok(Arc::new(Backup { path: path.into(), folders, volumes: Mutex::default() }))
     }
 
-    pub fn path(&self) -> &Path {
-        &self.path
-    }
-
-    /// For a volume whose backup is elsewhere, as a LUN's is.
-    pub fn place(&self, volume: &Volume, path: &Path) -> Result<Arc<File>, Error> {
+    /// Says which file or device holds the volume, and gives its size.
+    pub fn place(&self, volume: &Volume, path: &Path) -> Result<u64, Error> {
         let open = || {
+            let kind = path.metadata()?.file_type();
+            if !kind.is_file() && !kind.is_block_device() {
+                return Err(io::Error::other("it is neither a file nor a block device"));
+            }
             let mut file = File::open(path)?;
-            // While anything holds a device open, the kernel keeps its pages, whatever the array has done since.
+            // The kernel may have pages of it from before another machine wrote there.
             _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
-            match file.seek(SeekFrom::End(0))? >= volume.size_bytes {
-                true => Ok(Arc::new(file)),
-                false => {
-                    Err(io::Error::other(format!("it has fewer than the {} bytes that it had", volume.size_bytes)))
-                }
+            match file.seek(SeekFrom::End(0))? {
+                size_bytes if size_bytes >= volume.size_bytes => Ok((size_bytes, time_of_change(&file)?, file)),
+                _ => Err(io::Error::other(format!("it is smaller than the {} bytes that it had", volume.size_bytes))),
             }
         };
-        let file = open().map_err(|error| Error::Failed(format!("can't read {}: {error}", path.display())))?;
-        self.volumes.lock().expect("not poisoned").insert(volume.id, file.clone());
-        Ok(file)
+        let (size_bytes, changed, file) =
+            open().map_err(|error| Error::Failed(format!("can't read {}: {error}", path.display())))?;
+        self.volumes().insert(volume.id, Arc::new(Placed { file, path: path.into(), changed }));
+        Ok(size_bytes)
     }
 
     /// By its identity if the backup has the hidden names, and otherwise by its name.
-    pub fn path_of(&self, volume: &Volume) -> PathBuf {
-        let link = identity_link(&self.path, volume.id);
-        if link.exists() { link } else { self.path.join(&*volume.name) }
+    pub fn path_of(&self, volume: &Volume) -> Result<PathBuf, Error> {
+        match identity_link(&self.path, volume.id) {
+            _ if volume.name.contains('/') => Err(Error::BadName(volume.to_string())),
+            link if link.exists() => Ok(link),
+            _ => Ok(self.path.join(&*volume.name)),
+        }
     }
 
-    fn file(&self, volume: &Volume) -> Result<Arc<File>, Error> {
-        blockpool_array::check_name(&volume.name)?;
-        let open = self.volumes.lock().expect("not poisoned").get(&volume.id).cloned();
-        open.map_or_else(|| self.place(volume, &self.path_of(volume)), Ok)
+    pub fn ensure_unchanged(&self) -> Result<()> {
+        for Placed { file, path, changed } in self.volumes().values().map(Arc::as_ref) {
+            let is_unchanged = time_of_change(file)? == *changed;
+            ensure!(is_unchanged, "{} has changed while it was read, so it is no snapshot", path.display());
+        }
+        Ok(())
+    }
+
+    fn volumes(&self) -> MutexGuard<'_, Map<VolumeId, Arc<Placed>>> {
+        self.volumes.lock().expect("not poisoned")
+    }
+
+    fn placed(&self, volume: &Volume) -> Result<Arc<Placed>, Error> {
+        if !self.volumes().contains_key(&volume.id) {
+            self.place(volume, &self.path_of(volume)?)?;
+        }
+        Ok(self.volumes()[&volume.id].clone())
     }
 
     fn read(&self, volume: &Volume, bytes: Range<u64>) -> Result<Bytes, Error> {
         let mut buffer = vec![0; (bytes.end - bytes.start) as usize];
         let within = bytes.end.min(volume.size_bytes).saturating_sub(bytes.start) as usize;
-        let read = self.file(volume)?.read_exact_at(&mut buffer[..within], bytes.start);
+        let read = self.placed(volume)?.file.read_exact_at(&mut buffer[..within], bytes.start);
         read.map(|()| buffer.into()).map_err(|error| Error::Failed(format!("can't read {volume}: {error}")))
     }
 }
@@ -90,6 +118,10 @@ impl Storage {
             Err(FolderError::Missing) => Err(anyhow!("its folder is missing, or has no head")),
             Err(error) => Err(error.into()),
         }
+    }
+
+    pub async fn block(&self, volume: &Volume, at: u64) -> Result<Block, Error> {
+        Ok(self.blocks(volume, at..at + 1).await?.remove(0))
     }
 
     /// One block for each address. A hole isn't read.
@@ -112,7 +144,9 @@ impl Storage {
     pub async fn next_data(&self, volume: &Volume, offset: u64) -> Result<Option<u64>, Error> {
         let data = match self {
             Storage::Array(array) => array.next_data(volume, offset).await?,
-            Storage::Backup(backup) => blockpool_array::next_data(&*backup.file(volume)?, offset..volume.size_bytes),
+            Storage::Backup(backup) => {
+                blockpool_array::next_data(&backup.placed(volume)?.file, offset..volume.size_bytes)
+            }
         };
         Ok(data.map(|data| data.start))
     }

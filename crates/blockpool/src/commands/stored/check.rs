@@ -1,0 +1,111 @@
+//! `disk check`: reads and verifies all that a disk needs, and changes nothing.
+
+use super::disk::{Content, Source, StoredDisk, Tolerance};
+use super::{BLOCK, READINGS};
+use crate::commands::Bars;
+use crate::commands::folders::{CheckedImage, unreadable_in_image};
+use anyhow::{Result, bail};
+use blockpool_block::{BlockRange, ImageId, Map};
+use serde::Serialize;
+use std::collections::BTreeSet;
+use std::fmt;
+
+/// A line of text names no more ranges or files than this.
+const SHOWN: usize = 3;
+
+#[derive(Default, Serialize)]
+pub struct Checked {
+    pub name: String,
+    pub sound: bool,
+    /// Why it can't be read at all.
+    pub error: Option<String>,
+    /// Of its own blocks, those that matched their fingerprints.
+    pub checked_bytes: u64,
+    /// The part of an adopted volume that has no fingerprints yet (D13).
+    pub unchecked_bytes: u64,
+    /// Reads of these fail until they are written again.
+    pub unreadable_bytes: u64,
+    /// The first ranges of them, each as its first byte and the one after its last.
+    pub unreadable: Vec<(u64, u64)>,
+    /// Also those that cost nothing yet, since another copy is intact.
+    pub damaged_files: BTreeSet<String>,
+    pub damaged_snapshots: Vec<String>,
+}
+
+/// The bad blocks of each image, so that it is read once for all its clones.
+type Images = Map<ImageId, Vec<BlockRange>>;
+
+pub async fn check_disks(source: Source<'_>, names: &[String], bars: Bars) -> Vec<Checked> {
+    let (mut images, mut all, bar) = (Images::default(), Vec::new(), bars.disks("checking", names.len()));
+    for name in names {
+        let checked = check_at_rest(source, name, &mut images).await;
+        let checked = checked.unwrap_or_else(|why| Checked { error: Some(format!("{why:#}")), ..Checked::default() });
+        all.push(Checked { name: name.clone(), ..checked });
+        bar.inc(1);
+    }
+    all
+}
+
+/// What looks like damage in a disk that has gone on meanwhile may only have been cleaned up or written back.
+async fn check_at_rest(source: Source<'_>, name: &str, images: &mut Images) -> Result<Checked> {
+    let mut disk = source.open(name, Tolerance::default()).await?;
+    for _ in 0..READINGS {
+        let checked = check(source, &disk, images).await?;
+        let position = disk.position();
+        disk = source.open(name, Tolerance::default()).await?;
+        if checked.sound || disk.position() == position {
+            return Ok(checked);
+        }
+    }
+    bail!("it keeps changing while it is read; stop its VM, or check a snapshot of the array")
+}
+
+async fn check(source: Source<'_>, disk: &StoredDisk, images: &mut Images) -> Result<Checked> {
+    let Content::Folder(_, view) = &disk.content else {
+        bail!("version 0.2.0 kept no fingerprints of its blocks; `blockpool disk export` reads all that it has");
+    };
+    let (mut report, home) = (blockpool_store::check(&disk.storage, view).await?, disk.description.home.as_ref());
+    if let Some((origin, image)) = disk.description.origin.as_ref().zip(source.image_of(disk).await?) {
+        if !images.contains_key(&origin.id) {
+            images.insert(origin.id, image.bad_blocks().await);
+        }
+        let unreadable = unreadable_in_image(&disk.storage, view, &images[&origin.id]).await;
+        report.damaged_files.extend((!images[&origin.id].is_empty()).then(|| origin.volume.name.clone()));
+        report.unreadable_blocks += unreadable.iter().map(|range| range.end - range.start).sum::<u64>();
+        report.unreadable.extend(unreadable);
+        if let Some(home) = home {
+            let bad = CheckedImage::at(image, &home.volume).bad_blocks().await;
+            let differs = !unreadable_in_image(&disk.storage, view, &bad).await.is_empty();
+            report.damaged_files.extend(differs.then(|| home.volume.name.clone()));
+        }
+    }
+    Ok(Checked {
+        sound: report.is_clean(),
+        checked_bytes: report.checked_blocks * BLOCK,
+        unchecked_bytes: home.map_or(0, |home| (home.adopted.end - home.adopted.start) * BLOCK),
+        unreadable_bytes: report.unreadable_blocks * BLOCK,
+        unreadable: report.unreadable.iter().map(|range| (range.start * BLOCK, range.end * BLOCK)).collect(),
+        damaged_files: report.damaged_files.iter().map(ToString::to_string).collect(),
+        damaged_snapshots: report.damaged_snapshots,
+        ..Checked::default()
+    })
+}
+
+impl fmt::Display for Checked {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let size = bytesize::ByteSize;
+        write!(out, "{}: ", self.name)?;
+        match &self.error {
+            Some(why) => return write!(out, "can't be read: {why}"),
+            None if self.sound => write!(out, "sound, {} checked", size(self.checked_bytes))?,
+            None => write!(out, "damaged, {} unreadable", size(self.unreadable_bytes))?,
+        }
+        self.unreadable.iter().take(SHOWN).try_for_each(|(start, end)| write!(out, ", bytes {start} to {end}"))?;
+        self.damaged_files.iter().take(SHOWN).try_for_each(|file| write!(out, ", in {file}"))?;
+        self.damaged_snapshots.iter().take(SHOWN).try_for_each(|name| write!(out, ", in its snapshot {name:?}"))?;
+        match self.unchecked_bytes {
+            0 => Ok(()),
+            bytes => write!(out, "; {} of its adopted volume have no fingerprints yet", size(bytes)),
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Opening a disk as its folder alone gives it (S10), and refusing one that is known to be older than it was (D3).
+
+use super::BLOCK;
+use super::backup::{Found, FromFolder};
+use crate::commands::folders::{Backup, Blocks, CheckedImage, Pieces, Reader, Storage, page_cache};
+use crate::commands::upgrade::{OldContent, OldPieces, ensure_no_saved_logs};
+use crate::commands::{Operator, notice};
+use anyhow::{Result, bail, ensure};
+use blockpool_block::{Block, BlockRange, DiskId, Image};
+use blockpool_disk::{Head, Switches, Tenure, Witness};
+use blockpool_store::{self as store, Description, End, Export, Piece, Position, Salvage, View};
+
+/// Where a disk is read.
+#[derive(Clone, Copy)]
+pub enum Source<'a> {
+    Cluster(&'a Operator),
+    /// This needs no host and no etcd.
+    Folder(&'a FromFolder),
+}
+
+/// What the operator does without, to have the rest.
+#[derive(Clone, Copy, Default)]
+pub struct Tolerance {
+    /// They become zeros.
+    pub skips_bad_blocks: bool,
+    /// The latest state that can be opened will do, although the disk is known to have had a later one.
+    pub allows_older: bool,
+}
+
+pub(super) struct StoredDisk {
+    pub storage: Storage,
+    pub description: Description,
+    pub switches: Switches,
+    pub content: Content,
+}
+
+pub(super) enum Content {
+    Folder(Box<Head>, View),
+    Old(Box<OldContent>),
+}
+
+pub(super) enum AnyPieces<'a> {
+    Folder(Box<Export<'a>>),
+    Old(OldPieces<'a>),
+}
+
+impl Source<'_> {
+    pub(super) async fn open(self, name: &str, tolerance: Tolerance) -> Result<StoredDisk> {
+        let (mut disk, images) = match self {
+            Source::Cluster(operator) => {
+                let record = operator.disk(name).await?;
+                let witness = operator.etcd.witness(record.id).await?;
+                let disk = open_folder(Storage::of(&operator.array), record.id, witness, tolerance).await?;
+                (disk, Vec::from_iter(record.origin))
+            }
+            Source::Folder(from) => open_in(from, name, tolerance).await?,
+        };
+        // The image may have been indexed after the disk was cloned.
+        if let Some(origin) = &mut disk.description.origin {
+            origin.index = origin.index.or(images.iter().find(|image| image.id == origin.id).and_then(|it| it.index));
+        }
+        Ok(disk)
+    }
+
+    pub(super) async fn image_of(self, disk: &StoredDisk) -> Result<Option<CheckedImage>> {
+        let origin = disk.description.origin.as_ref();
+        if let (Source::Folder(from), Storage::Backup(backup), Some(origin)) = (self, &disk.storage, origin) {
+            from.place_image(backup, origin)?;
+        }
+        CheckedImage::open_if_any(&disk.storage, origin).await
+    }
+}
+
+async fn open_in(from: &FromFolder, name: &str, tolerance: Tolerance) -> Result<(StoredDisk, Vec<Image>)> {
+    let (backup, (found, images)) = (Backup::open(&from.folder)?, from.find(name)?);
+    let storage = Storage::Backup(backup.clone());
+    let disk = match found {
+        Found::Folder(id) => {
+            let disk = open_folder(storage, id, None, tolerance).await?;
+            match &disk.description.home {
+                Some(home) => from.place_volume(&backup, &home.volume, home.adopted.is_empty())?,
+                None => ensure!(from.volume.is_none(), "it is layered and has no volume, so leave --volume out"),
+            }
+            disk
+        }
+        Found::Old(old) => {
+            ensure_no_saved_logs(&from.folder)?;
+            // A linked clone's file goes on beyond the disk's end, and is never a LUN.
+            if !old.is_linked || from.volume.is_some() {
+                from.place_volume(&backup, &old.volume, false)?;
+            }
+            let content = Content::Old(old.open(&storage).await?.into());
+            StoredDisk { storage, description: old.description(), switches: old.switches, content }
+        }
+    };
+    Ok((disk, images))
+}
+
+async fn open_folder(
+    storage: Storage,
+    id: DiskId,
+    witness: Option<Witness>,
+    tolerance: Tolerance,
+) -> Result<StoredDisk> {
+    // Whatever shows a later epoch is read before the head, since a head that is in use only ever rises.
+    let written_in = store::latest_epoch(&storage, id).await;
+    let mut head = storage.head(id).await?;
+    let is_head_old =
+        written_in? > Some(head.epoch.number) || witness.as_ref().is_some_and(|it| it.head.supersedes(head.epoch));
+    let (cache, drained, mut doubted) = (page_cache(), witness.and_then(|witness| witness.drained), None);
+    let end = loop {
+        ensure!(head.tenure != Tenure::Deleted, "it has been deleted or released");
+        let mut end = store::find_end(&storage, &cache, id, head.epoch, head.base, drained).await;
+        if tolerance.allows_older && matches!(end, Err(store::Error::Array(_))) {
+            end = store::find_end(&Salvage(&storage), &cache, id, head.epoch, head.base, drained).await;
+        }
+        // An owner may have gone on, and deleted what was just found. Damage looks the same twice.
+        let finding = Some((head.epoch, end.as_ref().map(|end| end.lost).map_err(Clone::clone)));
+        if matches!(end, Ok(End { lost: None, .. })) || finding == doubted {
+            break end?;
+        }
+        (doubted, head) = (finding, storage.head(id).await?);
+    };
+    if end.lost.is_some() || is_head_old {
+        let finding = "its folder is damaged, or was not copied at one instant, and lacks writes that it once had";
+        ensure!(tolerance.allows_older, "{finding}; to export or restore what is left, add --allow-older");
+        notice(finding);
+    }
+    let (description, switches) = (end.view.description().clone(), head.switches);
+    Ok(StoredDisk { storage, description, switches, content: Content::Folder(head.into(), end.view) })
+}
+
+impl StoredDisk {
+    /// It leaves out the unwritten blocks, unless the image has them.
+    pub fn reader(&self, image: Option<CheckedImage>) -> Reader<'_, AnyPieces<'_>> {
+        let pieces = match &self.content {
+            Content::Folder(_, view) => AnyPieces::Folder(Export::new(view).into()),
+            Content::Old(content) => AnyPieces::Old(content.pieces()),
+        };
+        Reader::new(&self.storage, pieces, image)
+    }
+
+    pub fn position(&self) -> Option<Position> {
+        if let Content::Folder(_, view) = &self.content { Some(view.position()) } else { None }
+    }
+
+    /// No fingerprint would show a volume of version 0.2.0 that is still being written.
+    pub fn ensure_is_at_rest(&self) -> Result<()> {
+        match (&self.content, &self.storage) {
+            (Content::Old(_), Storage::Backup(backup)) => backup.ensure_unchanged(),
+            _ => Ok(()),
+        }
+    }
+
+    /// Write-back may change such blocks while they are read.
+    pub fn has_unchecked_blocks(&self) -> bool {
+        self.description.home.as_ref().is_some_and(|home| !home.adopted.is_empty())
+    }
+
+    /// Whether hosts may hold writes that the folder lacks.
+    pub fn is_open(&self) -> bool {
+        matches!(&self.content, Content::Folder(head, _) if head.tenure != Tenure::Closed)
+    }
+
+    pub fn say_if_in_use(&self, name: &str) {
+        if self.is_open() {
+            notice(&format!(
+                "{name} was in use, so this is the disk as after a power cut: it may lack its last writes"
+            ));
+        }
+    }
+}
+
+impl Tolerance {
+    pub(super) fn apply(self, blocks: Blocks) -> Result<Vec<(BlockRange, Block)>> {
+        let judge = |(range, block): (BlockRange, store::Result<Block>)| {
+            let lost = |why| {
+                format!("{} bytes at byte {} are lost: {why}", (range.end - range.start) * BLOCK, range.start * BLOCK)
+            };
+            match block {
+                Ok(block) => return Ok((range, block)),
+                Err(why) if self.skips_bad_blocks => notice(&format!("{}; they become zeros", lost(why))),
+                Err(why) => bail!("{}; to have all other blocks, add --skip-bad-blocks", lost(why)),
+            }
+            Ok((range, Block::ZERO))
+        };
+        blocks.into_iter().map(judge).collect()
+    }
+
+    /// As a claim records them.
+    pub(super) fn options(self) -> String {
+        let options = [(self.skips_bad_blocks, " --skip-bad-blocks"), (self.allows_older, " --allow-older")];
+        options.into_iter().filter_map(|(is_set, option)| is_set.then_some(option)).collect()
+    }
+}
+
+impl Pieces for AnyPieces<'_> {
+    async fn next(&mut self, storage: &Storage) -> Option<Vec<(BlockRange, store::Result<Piece>)>> {
+        match self {
+            AnyPieces::Folder(export) => Export::next(export, storage).await,
+            AnyPieces::Old(pieces) => pieces.next(storage).await,
+        }
+    }
+}

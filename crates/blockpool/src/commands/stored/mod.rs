@@ -1,0 +1,17 @@
+//! `disk export`, `disk check` and `disk restore`, which read a disk from its folder and not through a host.
+
+mod backup;
+mod check;
+mod disk;
+mod export;
+mod restore;
+
+pub use backup::FromFolder;
+pub use check::{Checked, check_disks};
+pub use disk::{Source, Tolerance};
+pub use export::export_disk;
+pub use restore::{Restore, restore_disk};
+
+const BLOCK: u64 = blockpool_block::BLOCK_BYTES as u64;
+/// A disk that is in use may lose the files that a reader needs. After so many readings, it is too busy.
+const READINGS: usize = 4;

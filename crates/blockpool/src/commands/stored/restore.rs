@@ -1,0 +1,148 @@
+//! `disk restore`: a new disk from a backup of the array's folder, which is only read.
+//!
+//! The blocks are copied into a new folder with a new identity and a closed head. So nothing that remains of the original
+//! can be taken for it, and the holders that the backup's head names are never sealed (D10).
+
+use super::BLOCK;
+use super::backup::FromFolder;
+use super::disk::{Source, StoredDisk, Tolerance};
+use crate::commands::disk_names::Heir;
+use crate::commands::folders::{CheckedImage, NewFolder, Storage};
+use crate::commands::image_names::UsedName;
+use crate::commands::limits::{KEPT_NAME_CHARS, check_name, check_size};
+use crate::commands::{Content, NameReuse, Operator, notice};
+use anyhow::{Context, Result, bail, ensure};
+use blockpool_block::Image;
+use blockpool_cluster::etcd::{Claim, Claimed, Named};
+use blockpool_disk::Head;
+use blockpool_store::{Description, Home};
+
+pub struct Restore {
+    /// The disk's name in the backup.
+    pub name: String,
+    pub new_name: Option<String>,
+    pub from: FromFolder,
+    pub tolerance: Tolerance,
+}
+
+pub async fn restore_disk(operator: &Operator, restore: &Restore) -> Result<()> {
+    let (claims, name) = (operator.claims(), restore.new_name.as_ref().unwrap_or(&restore.name));
+    let (source, cant_restore) = (Source::Folder(&restore.from), || format!("can't restore {}", restore.name));
+    check_name(name)?;
+    let disk = source.open(&restore.name, restore.tolerance).await.with_context(cant_restore)?;
+    check_size(disk.description.size_bytes)?;
+    operator.ensure_enough_hosts().await?;
+    let claim = Claim::to_make(restore.command()?);
+    claims.make_way_for_volume(name, &claim).await?;
+    let image = find_or_restore_image(operator, restore, &disk).await.with_context(cant_restore)?;
+    let claimed = match &image {
+        Some(image) => claims.take_for_clone(name, &claim, image).await?,
+        None => claims.take(name, &claim).await?,
+    };
+    operator.ensure_no_reader_awaits(&claimed, Heir::New).await?;
+    let copy = async { copy(operator, restore, &disk, &claimed, image).await.with_context(cant_restore) };
+    let (description, head) = claims.or_undo(&claimed, copy).await?;
+    operator.publish_disk(&claimed, &description, head).await?;
+    disk.say_if_in_use(&restore.name);
+    if !disk.description.snapshots.is_empty() {
+        notice("its snapshots are not restored");
+    }
+    Ok(())
+}
+
+impl Restore {
+    /// As a claim records it.
+    fn command(&self) -> Result<String> {
+        let names = if self.new_name.is_some() { format!("--as NAME {}", self.name) } else { "NAME".into() };
+        Ok(format!("disk restore {names}{}{}", self.from.options()?, self.tolerance.options()))
+    }
+}
+
+async fn copy(
+    operator: &Operator,
+    restore: &Restore,
+    disk: &StoredDisk,
+    claimed: &Claimed,
+    origin: Option<Image>,
+) -> Result<(Description, Head)> {
+    let (claims, source, size_bytes) = (operator.claims(), Source::Folder(&restore.from), disk.description.size_bytes);
+    let is_plain = disk.description.home.is_some();
+    // A home volume holds the image's blocks too, and so does a disk that has lost its image.
+    let image = match &origin {
+        None => source.image_of(disk).await?,
+        Some(origin) => CheckedImage::open_if_any(&Storage::of(claims.array), is_plain.then_some(origin)).await?,
+    };
+    let home = match is_plain {
+        true => Some(Home { volume: claims.make_unfilled(claimed, size_bytes).await?, adopted: 0..0 }),
+        false => None,
+    };
+    let description = Description { origin, home, ..Description::blank(size_bytes) };
+    let mut folder = NewFolder::begin(claims.array, claimed.disk_id(), description.clone()).await?;
+    let (mut reader, bar) = (disk.reader(image), operator.byte_bar("copying", size_bytes));
+    while let Some(blocks) = reader.next().await {
+        blocks.last().inspect(|(range, _)| bar.set_position(range.end * BLOCK));
+        for (range, block) in restore.tolerance.apply(blocks)? {
+            folder.write(range, block).await?;
+        }
+    }
+    disk.ensure_is_at_rest()?;
+    if disk.has_unchecked_blocks() || restore.tolerance.skips_bad_blocks {
+        let now = source.open(&restore.name, restore.tolerance).await?;
+        ensure!(now.position() == disk.position(), "it has changed while it was read, so that folder is no snapshot");
+    }
+    let head = folder.publish(disk.switches).await?;
+    if let Some(home) = &description.home {
+        claims.finish_filling(&home.volume).await?;
+    }
+    Ok((description, head))
+}
+
+/// An image of the cluster with exactly the content of the disk's origin. If something else has the origin's name, the
+/// restored image has the origin's identity after that name. A damaged one is not restored, so that nobody clones it.
+async fn find_or_restore_image(operator: &Operator, restore: &Restore, disk: &StoredDisk) -> Result<Option<Image>> {
+    let (Some(origin), Storage::Backup(backup)) = (&disk.description.origin, &disk.storage) else { return Ok(None) };
+    let (old, array) = (&origin.volume, Storage::of(&operator.array));
+    let names = [old.to_string(), format!("{:.KEPT_NAME_CHARS$}.{}", old.name, old.id)];
+    for name in &names {
+        if let Ok(image) = operator.image(name).await
+            && image.id == origin.id
+        {
+            return operator.ensure_unchanged(&image).await.map(|()| Some(image));
+        }
+    }
+    let file = restore.from.place_image(backup, origin)?;
+    let wanted = CheckedImage::open(&disk.storage, origin).await.context("name an exact copy with --image")?;
+    let if_wanted = async |image: Image| {
+        let found = CheckedImage::open(&array, &image).await?;
+        anyhow::Ok((found.has_content_of(&wanted).await && found.bad_blocks().await.is_empty()).then_some(image))
+    };
+    // `--reuse-name` is the operator's word for the disk's name, and not for the image's plain one.
+    for (name, reuse) in names.iter().zip([NameReuse::Refuse, operator.name_reuse]) {
+        match operator.etcd.name(name).await?.map(|found| found.named) {
+            Some(Named::Image(image)) => match if_wanted(image).await {
+                Ok(None) | Err(_) => continue,
+                found => return found,
+            },
+            Some(Named::Disk(_)) => continue,
+            None if operator.array.has(name).await? => continue,
+            Some(Named::Claimed(_)) | None => {}
+        }
+        if !wanted.bad_blocks().await.is_empty() {
+            let differs = format!("{} doesn't hold what its image {old} did", file.display());
+            ensure!(
+                restore.tolerance.skips_bad_blocks,
+                "{differs}; name an exact copy with --image, or to have all other blocks, add --skip-bad-blocks"
+            );
+            notice(&format!("{differs}, so the disk gets its own copy of the sound blocks"));
+            return Ok(None);
+        }
+        match operator.import_image_with(name, &file, Content::AsItIs, reuse).await {
+            Err(error) if error.is::<UsedName>() && *name == names[0] => continue,
+            imported => imported.with_context(|| format!("its image {old} is gone, and can't be restored"))?,
+        }
+        notice(&format!("the disk's image {old} was gone, and has been restored as {name} with a new pinned name"));
+        let imported = if_wanted(operator.image(name).await?).await?;
+        return imported.map(Some).with_context(|| format!("{} has changed while it was read", file.display()));
+    }
+    bail!("its image {old} is gone, and something else has its names")
+}
