@@ -325,7 +325,7 @@ impl State {
     /// From when the disk may be closed. None while it is in use.
     pub fn idle_from(&self, shared: &Shared) -> Option<Time> {
         let is_attached_here = self.head()?.attachments.current.is_some_and(|it| it.host == shared.io.me.host);
-        let is_unused = self.connections.is_empty() && self.waiters == 0;
+        let is_unused = self.connections.values().all(|it| it.is(Standing::Revoked)) && self.waiters == 0;
         is_unused.then(|| self.used_at + if is_attached_here { ATTACHED_IDLE_AFTER } else { IDLE_AFTER })
     }
 

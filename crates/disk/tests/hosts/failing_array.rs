@@ -90,7 +90,7 @@ fn writers_to_hung_disks_leave_room_for_the_others() {
     assert_eq!(rig.answered(client), 200);
 }
 
-/// Gives how many sessions the host opened while the sound disk was written back, over two minutes.
+/// Gives how many sessions the host opens in two minutes.
 fn sessions_opened_beside(error: ArrayError) -> u64 {
     let mut rig = Rig::of(2);
     let ((sound, client), failing) = (guests(&mut rig, 1)[0], guests(&mut rig, 30));
@@ -103,10 +103,12 @@ fn sessions_opened_beside(error: ArrayError) -> u64 {
     }
     // Write-back begins after 25 s.
     rig.run(25 + 30);
-    let before = rig.stats(0).sessions_opened;
     rig.scatter(client, spread(1000));
     rig.run(120);
     assert_eq!(rig.at_home(sound, spread(1000)), 1000, "the sound disk is not written back");
+    // By now each failing disk has ended the usual session once.
+    let before = rig.stats(0).sessions_opened;
+    rig.run(120);
     let sessions = rig.stats(0).sessions_opened - before;
     rig.mend_array();
     rig.run(30);
