@@ -100,11 +100,10 @@ impl Operator {
         let attachment = heads.newest().and_then(|head| head.attachments.iter().next());
         let Some(&Attachment { token, host, .. }) = attachment else { return Ok(()) };
         let host = name_of(host, self.etcd.host(host).await?.as_ref());
-        let next_step = match heads.current() {
-            Some(_) => format!("run `blockpool disk detach {name} {token}`"),
-            None => format!("put its folder back, or give it up with `blockpool disk delete {name} --force`"),
-        };
-        bail!("disk {name} is attached, and may be in use on {host}; stop its VM, and {next_step}")
+        bail!(
+            "disk {name} is attached, and may be in use on {host}; stop its VM, and run `blockpool disk detach {name} \
+             {token}`; a waiting disk that can't be detached is given up by `blockpool disk delete {name} --force`"
+        )
     }
 }
 

@@ -1,8 +1,8 @@
-//! `disk delete` (R22): it discards what a disk holds, in any state, and gives up nothing unless it succeeds.
+//! `disk delete` (D11): it discards what a disk holds, in any state, and gives up nothing unless it succeeds.
 
-use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, wait_until};
+use crate::harness::{Cluster, LAYOUTS, MIB, Run, assert_same, copy_array_folder, random_bytes, wait_until};
 use blockpool_cluster::links::HostClient;
-use blockpool_host::Export;
+use blockpool_disk::Command;
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::{Backend, Node};
@@ -40,8 +40,9 @@ fn dirty_data_is_discarded_and_never_written_out() {
 
     cluster.ok("disk create vm --size 64KiB --reuse-name");
     assert_same("the new disk", &cluster.connect(1, "vm").read(0, 65536), &[0; 65536]);
-    let new_notes = 2 * 4096;
-    assert_eq!(bytes_written(&cluster), written + new_notes, "the deleted disk was still being written");
+    let after_first = bytes_written(&cluster);
+    cluster.ok("disk create other --size 64KiB");
+    assert_eq!(after_first - written, bytes_written(&cluster) - after_first, "the deleted disk was still being written");
 }
 
 #[test]
@@ -58,8 +59,9 @@ fn several_names_are_deleted_and_the_command_can_be_repeated() {
     assert!(cluster.fails("disk delete a golden").contains("image"));
     assert_eq!(cluster.connect(0, "a").read(0, 4096), [1; 4096]);
 
+    let folders = ["a", "b", "c"].map(|name| cluster.folder(name));
     assert!(cluster.fails("disk delete a b busy c").contains("disk detach busy"));
-    assert!(["a", "b", "c"].iter().all(|name| !cluster.volumes_dir().join(name).exists()));
+    assert!(folders.iter().all(|folder| !folder.exists()));
     assert_eq!(client.read(0, 4096), [3; 4096]);
     cluster.stop_guest(client, "busy");
     cluster.ok("disk delete a b busy c");
@@ -98,6 +100,7 @@ fn a_command_that_wakes_late_spares_the_next_disk_of_that_name() {
     ["idle", "vm"].iter().for_each(|name| drop(cluster.ok(&format!("disk create {name} --size 1MiB"))));
     let mut client = cluster.start_guest(0, "vm");
     client.write(0, &[1; 4096]);
+    cluster.ok("drain vm");
     cluster.pause(Node::Host(0));
     wait_until("another host has the disk", || cluster.disk("vm")["owner"] != "host-0");
     cluster.stop_guest(client, "vm");
@@ -115,65 +118,96 @@ fn a_command_that_wakes_late_spares_the_next_disk_of_that_name() {
     assert_eq!(cluster.connect(1, "vm").read(0, 4096), [7; 4096]);
 }
 
+/// Does what a delete has done if it is killed before it takes the name. That gives up the disk's writes.
+async fn begin_deleting(cluster: &Cluster, disk: &str) {
+    let owner = cluster.connect_etcd().await.members().await.unwrap().into_iter().find(|it| it.name == "host-0").unwrap();
+    let host = HostClient::connect(owner.address, &cluster.config().credentials().unwrap()).await.unwrap();
+    host.command(cluster.disk_record(disk).unwrap().id, Command::Delete).await.unwrap().unwrap();
+}
+
 #[tokio::test]
 async fn a_disk_that_is_being_deleted_is_not_released() {
     let cluster = on_files();
     cluster.ok("disk create vm --size 1MiB");
-    // What a delete leaves if it is killed after its swap, which gives up the dirty data.
+    begin_deleting(&cluster, "vm").await;
+    assert!(cluster.fails("disk release vm").contains("blockpool disk delete vm"));
     let etcd = cluster.connect_etcd().await;
-    let Some(Export::Disk(disk)) = etcd.lookup("vm").await.unwrap() else { panic!("vm is gone") };
-    etcd.claim_disk(&disk, blockpool_cluster::etcd::Fate::Deleted).await.unwrap().unwrap();
+    let name = etcd.name("vm").await.unwrap().unwrap();
+    etcd.claim_disk(&name, blockpool_cluster::etcd::Fate::Deleted).await.unwrap().unwrap();
     assert!(cluster.fails("disk release vm").contains("blockpool disk delete vm"));
     cluster.ok("disk delete vm");
     assert!(!cluster.volumes_dir().join("vm").exists());
 }
 
 #[tokio::test]
-async fn a_disk_whose_writes_an_interrupted_delete_has_discarded_is_not_recovered() {
+async fn a_disk_whose_writes_an_interrupted_delete_has_discarded_is_not_served_after_a_recovery() {
     let cluster = Cluster::with(|spec| {
         spec.backend = Backend::Files;
         spec.settings = vec!["redo.interval='1h'".into()];
     });
     cluster.ok("disk create vm --size 1MiB");
     cluster.write(0, "vm", 0, &[7; 4096]);
-    let etcd = cluster.connect_etcd().await;
-    let owner = etcd.members().await.unwrap().into_iter().find(|host| host.name == "host-0").unwrap();
-    let host = HostClient::connect(owner.address, &cluster.config().credentials().unwrap()).await.unwrap();
-    // The command's steps, up to its swap. The hosts then find the tombstone by themselves.
-    let mut quiesced = None;
-    loop {
-        let Some(Export::Disk(disk)) = etcd.lookup("vm").await.unwrap() else { panic!("vm is gone") };
-        if quiesced != Some(disk.record.epoch) {
-            quiesced = host.quiesce(*disk).await.unwrap().ok();
-        } else if etcd.claim_disk(&disk, blockpool_cluster::etcd::Fate::Deleted).await.unwrap().is_some() {
-            break;
-        }
-    }
+    begin_deleting(&cluster, "vm").await;
     wait_until_no_log_is_held(&cluster, &[0, 1, 2]);
 
+    cluster.kill_all_hosts().unwrap();
     cluster.lose_etcd();
-    let said = cluster.ok("recover");
-    assert!(said.contains("disks: 0."), "{said}");
+    cluster.ok("recover");
+    cluster.start_all_hosts().unwrap();
+    for command in ["disk attach vm --host host-0", "disk reopen vm --accept-data-loss", "disk release vm"] {
+        cluster.fails(command);
+    }
+    cluster.ok("disk delete vm");
+    assert!(!cluster.volumes_dir().join("vm").exists());
 }
 
-#[tokio::test]
-async fn a_disk_that_was_quiesced_and_not_deleted_reaches_the_array_unasked() {
-    let cluster = Cluster::start();
-    cluster.ok("disk create vm --size 4MiB");
-    let content = random_bytes(1, 4 * MIB);
-    cluster.write(0, "vm", 0, &content);
-    let etcd = cluster.connect_etcd().await;
-    let owner = etcd.members().await.unwrap().into_iter().find(|host| host.name == "host-0").unwrap();
-    let host = HostClient::connect(owner.address, &cluster.config().credentials().unwrap()).await.unwrap();
-    let quiesced = loop {
-        let Some(Export::Disk(disk)) = etcd.lookup("vm").await.unwrap() else { panic!("vm is gone") };
-        if let Ok(epoch) = host.quiesce(*disk).await.unwrap() {
-            break epoch;
+#[test]
+fn a_disk_whose_folder_is_lost_old_or_damaged_is_deleted() {
+    let cluster = on_files();
+    for (harm, layout) in ["lost", "old", "damaged"].into_iter().flat_map(|harm| LAYOUTS.map(|layout| (harm, layout))) {
+        let name = &format!("{harm}{layout}");
+        cluster.ok(&format!("disk create {name} --size 1MiB {layout}"));
+        let (folder, backup) = (cluster.folder(name), cluster.path(name));
+        copy_array_folder(&folder, &backup);
+        cluster.write(0, name, 0, &[7; 4096]);
+        cluster.ok("drain");
+        match harm {
+            "damaged" => cluster.files_of(name, "").iter().for_each(|file| fs::write(file, "junk").unwrap()),
+            _ => fs::remove_dir_all(&folder).unwrap(),
         }
-    };
-    cluster.wait_for_state("vm", "clean");
-    assert!(cluster.disk("vm")["epoch"].as_u64() > Some(quiesced.0.into()), "the command could still delete it");
-    assert_same("the volume", &cluster.content(&cluster.array_uri("vm")), &content);
+        if harm == "old" {
+            fs::rename(backup, &folder).unwrap();
+        }
+        cluster.ok(&format!("disk delete {name}"));
+        assert!(!folder.exists() && !cluster.volumes_dir().join(name).exists(), "{name}");
+    }
+    assert_no_disks(&cluster);
+}
+
+#[test]
+fn an_attached_disk_whose_folder_is_lost_is_deleted_by_force_once_its_vm_has_stopped() {
+    let cluster = on_files();
+    cluster.ok("disk create vm --size 1MiB");
+    let mut guest = cluster.start_guest(0, "vm");
+    guest.write(0, &[7; 4096]);
+    fs::rename(cluster.folder("vm"), cluster.path("lost")).unwrap();
+    assert!(cluster.fails("disk delete vm").contains("--force"));
+    assert!(cluster.fails("disk delete vm --force").contains("in use on host-0"));
+    drop(guest);
+    cluster.ok("disk delete vm --force");
+    assert_no_disks(&cluster);
+    wait_until_no_log_is_held(&cluster, &[0, 1, 2]);
+    cluster.ok("evacuate host-0");
+}
+
+#[test]
+fn a_disk_is_deleted_while_no_host_runs() {
+    let cluster = on_files();
+    cluster.ok("disk create vm --size 1MiB");
+    cluster.write(0, "vm", 0, &[7; 4096]);
+    (0..3).for_each(|host| _ = cluster.terminate(Node::Host(host)).unwrap());
+    cluster.ok("disk delete vm");
+    assert_no_disks(&cluster);
 }
 
 #[test]
@@ -190,8 +224,8 @@ fn a_disk_whose_volume_is_gone_is_deleted_and_its_host_can_leave() {
     cluster.ok("evacuate host-0");
 }
 
-/// Leaves a clone named `hog` on host 0 with data that the array won't take, and checks that its neighbour still drains.
-fn with_a_stuck_clone(fault: MountFault, scope: Scope) -> Cluster {
+/// Leaves a clone named `hog` on host 0 with data that the array won't take, and checks that its neighbour still works.
+fn with_a_stuck_clone(fault: MountFault, scope: fn(&Cluster) -> Scope) -> Cluster {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Mount);
     cluster.import("golden", &vec![0; 16 * MIB]);
     cluster.ok("disk clone hog --from golden");
@@ -201,10 +235,12 @@ fn with_a_stuck_clone(fault: MountFault, scope: Scope) -> Cluster {
     calm.write(0, &random_bytes(1, 4 * MIB));
     cluster.ok("drain");
 
-    cluster.break_mount(fault, scope).unwrap();
+    cluster.break_mount(fault, scope(&cluster)).unwrap();
     hog.write(MIB, &random_bytes(2, 8 * MIB));
     wait_until("a write has failed", || cluster.metrics(0).sum("blockpool_array_errors_total") > 0.0);
-    for seed in 3..6 {
+    // On a full array no write can be logged, and reads go on.
+    assert_same("calm", &calm.read(0, 4 * MIB), &random_bytes(1, 4 * MIB));
+    for seed in (3..6).filter(|_| fault != MountFault::Full) {
         calm.write(0, &random_bytes(seed, 4 * MIB));
         cluster.ok("drain calm");
         assert_same("calm", &fs::read(cluster.volumes_dir().join("calm")).unwrap(), &random_bytes(seed, 4 * MIB));
@@ -218,18 +254,19 @@ fn a_full_array_costs_no_session_and_the_disk_that_filled_it_is_deleted() {
     if !Ability::Fuse.is_here_or_skip() {
         return;
     }
-    let cluster = with_a_stuck_clone(MountFault::Full, Scope::default());
+    let cluster = with_a_stuck_clone(MountFault::Full, |_| Scope::default());
     assert_eq!(cluster.metrics(0).sum("blockpool_array_sessions_total"), 1.0);
+    let folder = cluster.folder("hog");
     cluster.detach_all("hog");
     cluster.ok("disk delete hog");
-    assert!(!cluster.volumes_dir().join("hog").exists());
+    assert!(!folder.exists());
     cluster.ok("drain");
     wait_until_no_log_is_held(&cluster, &[0, 1, 2]);
     cluster.ok("image delete golden");
 }
 
 #[test]
-fn on_a_full_array_overwrites_beyond_the_reserve_wait_for_room_and_a_delete_needs_none() {
+fn on_a_full_array_writes_wait_for_room_and_a_delete_needs_none() {
     if !Ability::Fuse.is_here_or_skip() {
         return;
     }
@@ -242,7 +279,7 @@ fn on_a_full_array_overwrites_beyond_the_reserve_wait_for_room_and_a_delete_need
     cluster.break_mount(MountFault::Full, Scope::default()).unwrap();
     client.write(0, &content);
     let status = || cluster.command(&["status"]).start().finish().stdout;
-    wait_until("status says so", || status().contains("vm: its redo log fails on host-0 ("));
+    wait_until("status says so", || status().lines().any(|line| line.contains("vm") && line.contains("full")));
     assert!(cluster.disk("vm")["unlogged_bytes"].as_u64() > Some(MIB as u64));
     cluster.ok("disk delete spare");
     cluster.heal_mounts(None).unwrap();
@@ -251,11 +288,11 @@ fn on_a_full_array_overwrites_beyond_the_reserve_wait_for_room_and_a_delete_need
 }
 
 #[test]
-fn a_disk_whose_volume_fails_on_its_host_is_deleted_and_its_neighbour_drains() {
+fn a_disk_whose_files_fail_on_its_host_is_deleted_and_its_neighbour_drains() {
     if !Ability::Fuse.is_here_or_skip() {
         return;
     }
-    let cluster = with_a_stuck_clone(MountFault::Fail, Scope { volume: Some("hog".into()), ..Scope::mount("host-0") });
+    let cluster = with_a_stuck_clone(MountFault::Fail, |cluster| cluster.segments_of("hog").through("host-0"));
     cluster.detach_all("hog");
     cluster.ok("disk delete hog");
     cluster.ok("drain");
@@ -273,8 +310,8 @@ fn a_disk_that_waits_for_a_lost_log_is_deleted_without_being_reopened() {
     cluster.kill(peer).unwrap();
     cluster.kill(Node::Host(0)).unwrap();
     cluster.wait_for_state("vm", "waiting");
-    cluster.stop_guest(client, "vm");
-    cluster.ok("disk delete vm");
+    assert!(cluster.fails("disk delete vm").contains("--force"));
+    cluster.ok("disk delete vm --force");
     assert_no_disks(&cluster);
 }
 
@@ -283,6 +320,9 @@ fn a_disk_is_not_deleted_until_its_owner_is_fenced_and_a_refusal_loses_nothing()
     let cluster = on_files();
     cluster.ok("disk create vm --size 1MiB");
     let mut client = cluster.start_guest(0, "vm");
+    client.write(0, &[1; 4096]);
+    // Only a host that has begun to write back needs a fence.
+    cluster.ok("drain vm");
     client.write(0, &[7; 4096]);
     cluster.pause(Node::Host(0));
     wait_until("another host has the disk", || cluster.disk("vm")["owner"] != "host-0");

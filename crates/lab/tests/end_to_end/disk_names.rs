@@ -1,13 +1,11 @@
 //! A VM that has lost its connection asks for its disk by name again, and must not get another (R33).
 
-use crate::harness::{Cluster, MIB, random_bytes, wait_until};
-use crate::redo_logs::restoring::snapshot;
+use crate::harness::{Cluster, MIB, copy_array_folder, random_bytes, wait_until};
 use blockpool_lab::cluster::{Backend, Node};
 use std::fs;
-use std::time::Duration;
 
-#[tokio::test]
-async fn the_name_of_a_disk_that_was_deleted_under_a_quiet_vm_is_given_to_nothing_else_unasked() {
+#[test]
+fn the_name_of_a_disk_that_was_deleted_under_a_quiet_vm_is_given_to_nothing_else_unasked() {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
     let (content, file) = (random_bytes(1, MIB), cluster.volumes_dir().join("vm"));
     cluster.import("golden", &content);
@@ -20,8 +18,6 @@ async fn the_name_of_a_disk_that_was_deleted_under_a_quiet_vm_is_given_to_nothin
     assert!(cluster.fails("disk delete vm").contains("disk detach vm"));
     cluster.detach("vm", attached.token).unwrap();
     cluster.ok("disk delete vm");
-    // A VM may be paused for longer than a tombstone is kept.
-    cluster.connect_etcd().await.prune_tombstones(Duration::ZERO).await.unwrap();
 
     let assert_refused = |command: &str| {
         assert!(cluster.fails(command).contains("--reuse-name"), "{command}");
@@ -51,7 +47,9 @@ fn a_vm_that_was_cut_off_while_its_disk_was_deleted_does_not_get_the_restored_di
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
     cluster.ok("disk create vm --size 1MiB");
     cluster.ok("disk create other --size 1MiB");
-    let (snapshot, attached) = (snapshot(&cluster), cluster.attach_on(2, "vm"));
+    let snapshot = cluster.path("snapshot");
+    copy_array_folder(cluster.volumes_dir(), &snapshot);
+    let attached = cluster.attach_on(2, "vm");
     let mut unseen = cluster.connect(2, &attached.export);
     cluster.pause(Node::Host(2));
     wait_until("it has expired", || cluster.metrics(0).sum("blockpool_members") == 2.0);

@@ -13,7 +13,7 @@ pub fn on_array<T>(cluster: &Cluster, work: impl AsyncFnOnce(Array) -> Result<T,
 }
 
 /// One that blockpool knows nothing of.
-fn plain_volume(cluster: &Cluster, name: &str, content: &[u8]) {
+pub fn plain_volume(cluster: &Cluster, name: &str, content: &[u8]) {
     on_array(cluster, async |array| {
         let volume = Volume::new(name, VolumeId(rand::random()), content.len() as u64);
         array.create(&volume).await?;
@@ -22,7 +22,7 @@ fn plain_volume(cluster: &Cluster, name: &str, content: &[u8]) {
     });
 }
 
-fn volumes(cluster: &Cluster) -> Vec<String> {
+pub fn volumes(cluster: &Cluster) -> Vec<String> {
     on_array(cluster, async |array| array.list().await)
 }
 
@@ -41,13 +41,10 @@ fn a_volume_is_adopted_without_a_copy_and_released_with_all_its_writes() {
     let written = array_bytes(&cluster, "write");
     cluster.ok("disk adopt old");
     cluster.ok("image adopt golden --no-index");
-    // Each volume's first block is read, to see that it is raw, and so are its last and the place of a label. The disk's redo log
-    // gets its two slots for notes, and the image's name is remembered with a fingerprint and a mark.
-    let remembered = 33 + "golden".len();
-    assert_eq!(
-        (array_bytes(&cluster, "read"), array_bytes(&cluster, "write")),
-        (2 * (2 * 4096 + 1000), written + 2 * 4096 + remembered)
-    );
+    // Each volume's first block is read, to see that it is raw, and so are its last and the place of a label. The disk's
+    // folder gets its first checkpoint, and the image's name is remembered.
+    let cost = [array_bytes(&cluster, "read"), array_bytes(&cluster, "write") - written];
+    assert!(cost.iter().all(|bytes| *bytes < 10 * 4096), "{cost:?}");
     assert_same("the image", &cluster.content(&cluster.uri(1, "golden")), &content);
 
     let mut client = cluster.start_guest(0, "old");

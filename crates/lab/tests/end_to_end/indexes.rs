@@ -151,8 +151,7 @@ fn a_reader_from_before_the_index_reads_no_changed_block_and_nor_does_a_clone() 
     overwrite_volume(&cluster, "golden", 32 * MIB, &vec![0x66; 8 * MIB]);
     for offset in (32..40).map(|mib| mib * MIB) {
         assert_read_fails(&mut clients[0], offset);
-        // A whole clone falls back on its own volume.
-        assert_same("the clone", &clients[1].read(offset, BLOCK), &content[offset..][..BLOCK]);
+        assert_read_fails(&mut clients[1], offset);
     }
 }
 
@@ -226,15 +225,15 @@ fn reads_wait_for_an_index_that_is_wholly_lost_until_it_is_written_again() {
 }
 
 #[test]
-fn no_whole_clone_is_copied_from_a_changed_image() {
+fn no_plain_clone_is_copied_from_a_changed_image() {
     let (cluster, content) = (Cluster::start(), random_bytes(1, 4 * MIB));
     cluster.import("golden", &content);
     overwrite_volume(&cluster, "golden", MIB, b"change");
-    assert!(cluster.fails("disk clone vm-0 vm-1 --from golden").contains("has changed"));
+    assert!(cluster.fails("disk clone vm-0 vm-1 --from golden --plain").contains("has changed"));
     assert!(!cluster.ok("disk list").contains("vm-"));
 
     overwrite_volume(&cluster, "golden", MIB, &content[MIB..][..BLOCK]);
-    cluster.ok("disk clone vm-0 vm-1 --from golden");
+    cluster.ok("disk clone vm-0 vm-1 --from golden --plain");
     assert_same("the clone's volume", &cluster.content(&cluster.array_uri("vm-1")), &content);
 }
 
@@ -245,7 +244,7 @@ fn nor_from_one_that_is_mended_between_the_copying_and_the_check() {
     overwrite_volume(&cluster, "golden", last, b"change");
     // The check comes to the last page after 15 s at the soonest.
     cluster.restart_array_as(ArraySpec { iops: 50, ..cluster.spec().array.clone() }).unwrap();
-    let mut clone = cluster.command(&["disk", "clone", "vm", "twin", "--from", "golden"]).start();
+    let mut clone = cluster.command(&["disk", "clone", "vm", "twin", "--from", "golden", "--plain"]).start();
     wait_until("the check has begun", || array_bytes(&cluster, "read") >= MIB);
     clone.signal(Signal::STOP);
     overwrite_volume(&cluster, "golden", last, &content[last..]);
@@ -256,10 +255,10 @@ fn nor_from_one_that_is_mended_between_the_copying_and_the_check() {
 
 /// Leaves the block at 1 MiB of `golden` changed and noticed, with `vm` a clone from before. Then calls `read_clone`,
 /// and mends the image.
-fn with_changed_image(backend: Backend, read_clone: impl FnOnce(nbd::Client, &[u8])) {
+fn with_changed_image(backend: Backend, layout: &str, read_clone: impl FnOnce(nbd::Client, &[u8])) {
     let (cluster, content) = (Cluster::with(|spec| spec.backend = backend), random_bytes(1, 4 * MIB));
     cluster.import("golden", &content);
-    cluster.ok("disk clone vm --from golden");
+    cluster.ok(&format!("disk clone vm --from golden {layout}"));
     overwrite_volume(&cluster, "golden", MIB, b"change");
 
     let mut client = cluster.connect(0, "golden");
@@ -285,20 +284,15 @@ fn assert_read_fails(client: &mut nbd::Client, offset: usize) {
 }
 
 #[test]
-fn a_changed_image_fails_the_read_and_raises_the_alarm_but_a_whole_clone_has_its_own_volume() {
-    with_changed_image(Backend::StandIn, |mut clone, content| {
-        assert_same("the clone", &clone.read(0, content.len()), content)
-    });
-}
-
-#[test]
-fn a_changed_image_fails_a_linked_clones_read_of_that_block_and_no_other() {
-    with_changed_image(Backend::Files, |mut clone, content| {
+fn a_changed_image_raises_the_alarm_and_fails_a_clones_read_of_that_block_and_no_other() {
+    for (backend, layout) in [(Backend::StandIn, "--plain"), (Backend::Files, "--layered")] {
+ with_changed_image(backend, layout, |mut clone, content| {
         assert_read_fails(&mut clone, MIB);
         for part in [0..MIB, MIB + BLOCK..content.len()] {
             assert_same("the clone", &clone.read(part.start, part.len()), &content[part]);
         }
     });
+    }
 }
 
 /// Reads 16 KiB at every 256 KiB from `start` on, in a scrambled order, and checks it.
@@ -355,8 +349,7 @@ fn an_image_that_came_before_its_predecessors_first_boot_borrows_a_trace_when_it
     let [first, second] = ["vm-1", "vm-2"].map(|name| {
         let before = array_bytes(&cluster, "read");
         cluster.ok(&format!("disk clone {name} --from unrelated"));
-        // A whole clone's image is read through.
-        array_bytes(&cluster, "read") - before - 64 * MIB
+        array_bytes(&cluster, "read") - before
     });
     assert!(first > 128 * BLOCK && second < 32 * BLOCK, "only the first reads the index: {first} and {second} bytes");
     assert_eq!(row(&cluster, "unrelated")["boot_bytes"], Value::Null);

@@ -58,13 +58,13 @@ fn a_script_can_run_a_lab_from_up_to_down() {
     std::fs::write(lab.0.path().join("golden.raw"), random_bytes(1, MIB)).unwrap();
     lab.blockpool("image import golden golden.raw");
     lab.blockpool("disk create empty --size 40GiB");
-    lab.blockpool("disk clone vm --from golden");
+    lab.blockpool("disk clone vm --from golden --plain");
     let disk = |name: &str| {
         let rows: Vec<Value> = serde_json::from_str(&lab.blockpool("disk list --json")).unwrap();
         let row = rows.into_iter().find(|row| row["name"] == name).unwrap();
         json!(["state", "owner", "peers", "epoch", "dirty_bytes"].map(|key| row.get(key).expect(key)))
     };
-    assert_eq!(disk("empty"), json!(["clean", null, [], 0, 0]));
+    assert_eq!(disk("empty"), json!(["clean", null, [], 1, 0]));
 
     let qemu_io = |uri: &str, command: &str| tool("qemu-io").args(["-fraw", "-c", command, uri]).succeeds();
     let attached = lab.blockpool("disk attach vm --host host-2");

@@ -6,7 +6,6 @@ scripts! {
     changed_image_served, [], Fixed;
     unindexed_image_changes, [], Fixed;
     lost_manifest_loses_digest, [], Fixed;
-    move_copies_changed_image, [], Fixed;
     lost_manifest_undoes_durable_flush, [], Fixed;
     adoption_skips_the_fence, [Fuse, Root], Fixed;
     late_delete_on_full_array, [Fuse], Fixed;
@@ -15,8 +14,6 @@ scripts! {
     import_takes_old_volume, [], Fixed;
     two_releases_never_end, [Fuse], Fixed;
     overtaken_command_leaves_a_pin, [], Fixed;
-    killed_adopt_makes_image_original, [], Fixed;
-    damaged_memory_makes_image_original, [], Fixed;
     killed_reuse_forgets_name, [], Fixed;
     release_passes_replaced_lun, [], Fixed;
     drain_passes_lost_image, [Fuse], Fixed;
@@ -27,16 +24,15 @@ scripts! {
     running_vm_gets_adopted_file, [], Fixed;
     tcp_client_outlives_its_disk, [], Fixed;
     unseen_client_outlives_its_disk, [], Fixed;
-    cut_linked_clone_is_taken, [Fuse], Open("the copy lacks: [1-9]");
-    linked_clone_on_used_lun, [Fuse], Open("the copy lacks: [1-9]");
+    cut_clone_is_taken, [Fuse], Fixed;
+    clone_on_used_lun, [Fuse], Fixed;
     failed_commands_take_effect, [], Fixed;
     import_waits_for_hung_link, [Fuse], Fixed;
     image_delete_misses_unreadable_clone, [Fuse], Fixed;
     image_delete_misses_undrained_overlay, [], Fixed;
     image_delete_misses_saved_overlay, [], Fixed;
     image_delete_misses_nameless_overlay, [], Fixed;
-    image_delete_misses_left_out_image, [], Open("from under an overlay");
-    late_redo_log_keeps_its_name, [], Fixed;
+    image_delete_misses_left_out_image, [], Fixed;
     refused_delete_revives_lost_image, [], Fixed;
     incomplete_copy_has_other_path, [LoopDevices], Fixed;
     image_delete_misses_left_out_clone, [], Fixed;

@@ -2,7 +2,7 @@
 
 use super::{REOPEN, SpareEtcd, keys, on_mount, stop_site};
 use crate::harness::{Background, Cluster, Held, MIB, Run, random_bytes, tool, wait_until};
-use crate::linked_clones::on_host;
+use crate::releasing::on_host;
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::{Node, OPERATORS_MOUNT};
 use rustix::process::Signal;
