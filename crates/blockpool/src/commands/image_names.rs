@@ -17,9 +17,6 @@ use std::fmt;
 /// Stands for the content of an image that has no index. It matches no content, not even itself.
 const UNKNOWN: Fingerprint = Fingerprint([u8::MAX; size_of::<Fingerprint>()]);
 
-/// Follows the fingerprint if the content was adopted, and the name has never stood for anything else.
-const ORIGINAL: u8 = 1;
-
 /// Whether a name that an image or a disk has had may be given to other content.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum NameReuse {
@@ -29,63 +26,31 @@ pub enum NameReuse {
 }
 
 /// Call this under the name's claim, before the image is published.
-pub(super) async fn give_to_image(array: &Array, image: &Image, is_adopted: bool, reuse: NameReuse) -> Result<()> {
+pub(super) async fn give_to_image(array: &Array, image: &Image, reuse: NameReuse) -> Result<()> {
     let (name, content) = (&*image.volume.name, content_of(array, image).await?);
-    let memory = memory_of(name);
     let earlier = if reuse == NameReuse::Allow { None } else { recall(array, name).await? };
-    let is_original = match earlier {
-        Some(_) => has_original_content(array, name).await?,
-        None => is_adopted && reuse == NameReuse::Refuse && is_new(array, name).await?,
-    };
     ensure!(earlier.is_none_or(|earlier| earlier == content && content != UNKNOWN), refusal(name));
-    let mark = if is_original { ORIGINAL } else { 0 };
-    let bytes = [&content.0[..], &[mark], name.as_bytes()].concat();
-    if earlier.is_none() {
-        make_usable(array, name).await?;
+    remember(array, name, [&content.0[..], name.as_bytes()].concat()).await
+}
+
+/// A sound memory is overwritten, so that an interrupted command leaves no name that seems new.
+async fn remember(array: &Array, name: &str, bytes: Vec<u8>) -> Result<()> {
+    let memory = memory_of(name);
+    if array.sync(&memory).await.is_err() || array.read(&memory, 0, BLOCK_BYTES).await.is_err() {
+        make_anew(array, &memory).await?;
     }
     array.store(&memory, 0, bytes.into()).await?;
     Ok(array.sync(&memory).await?)
 }
 
-async fn is_new(array: &Array, name: &str) -> Result<bool> {
-    Ok(!array.has(&memory_of(name).name).await? && !array.has(&scar_of(name).name).await?)
-}
-
-/// An interrupted command must not leave a name that seems new. So a sound memory is kept, to be overwritten, and a damaged
-/// one is deleted only once it has a scar.
-async fn make_usable(array: &Array, name: &str) -> Result<()> {
-    let (memory, scar) = (memory_of(name), scar_of(name));
-    if array.has(&memory.name).await? {
-        if array.read(&memory, 0, BLOCK_BYTES).await.is_ok() && array.sync(&memory).await.is_ok() {
-            return Ok(());
-        } else if !array.has(&scar.name).await? {
-            make_anew(array, &scar).await?;
-        }
-    }
-    make_anew(array, &memory).await?;
-    Ok(())
-}
-
 /// Call this under the name's claim, before the disk is published. A disk's own name is remembered in etcd.
 pub(super) async fn give_to_disk(array: &Array, name: &str, reuse: NameReuse) -> Result<()> {
-    let memory = memory_of(name);
     match reuse {
         NameReuse::Refuse => ensure!(recall(array, name).await?.is_none(), refusal(name)),
-        NameReuse::Allow if array.has(&memory.name).await? => {
-            make_usable(array, name).await?;
-            array.store(&memory, 0, vec![0; BLOCK_BYTES].into()).await?;
-            array.sync(&memory).await?;
-        }
+        NameReuse::Allow if array.has(&memory_of(name).name).await? => remember(array, name, vec![0; BLOCK_BYTES]).await?,
         NameReuse::Allow => {}
     }
     Ok(())
-}
-
-/// Whether the name is known to stand for what its volume held when it was first adopted.
-pub(super) async fn has_original_content(array: &Array, name: &str) -> Result<bool> {
-    let memory = memory_of(name);
-    Ok(array.has(&memory.name).await?
-        && array.read(&memory, 0, BLOCK_BYTES).await?[size_of::<Fingerprint>()] == ORIGINAL)
 }
 
 /// A volume of zeros remembers nothing: a disk has taken the name, or its command ended before it had published the image.
@@ -111,11 +76,6 @@ fn memory_of(name: &str) -> Volume {
     let Fingerprint(hash) = Fingerprint::of(name.as_bytes());
     let id = VolumeId(u64::from_le_bytes(std::array::from_fn(|index| hash[index])));
     Volume::new(format!("{OWN_VOLUME_PREFIX}name-{id}"), id, BLOCK_BYTES as u64)
-}
-
-/// An empty volume which says that the name has had a memory. No name has a slash, so it is no other name's memory.
-fn scar_of(name: &str) -> Volume {
-    memory_of(&format!("{name}/replaced"))
 }
 
 /// The refusal of a name that has stood for something else.

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_array::manifests::Manifest;
 use blockpool_array::{Access, FileLock, identity_link};
 use blockpool_block::{DiskRecord, Fingerprint, Image, Volume};
-use blockpool_cluster::etcd::{Claim, Claimed, Fate};
+use blockpool_cluster::etcd::{Claim, Claimed};
 use blockpool_store::Position;
 use std::fs::{File, Metadata};
 use std::io::{Seek, SeekFrom};
@@ -135,8 +135,7 @@ impl Operator {
         let image = Image { id: claimed.new_image_id(), volume, index };
         let prepare = async {
             self.create_trace_volume(image.volume.id).await?;
-            let is_adopted = claimed.claim.fate == Fate::Kept;
-            image_names::give_to_image(&self.array, &image, is_adopted, reuse).await?;
+            image_names::give_to_image(&self.array, &image, reuse).await?;
             self.try_to_borrow_trace(&image).await
         };
         self.claims().or_undo(claimed, prepare).await?;

@@ -64,8 +64,8 @@ fn adopting_an_image_reads_its_content_once_and_none_of_its_holes() {
     // its last block, to see that no label hides behind zeros, and the two places of a label.
     assert_eq!(array_bytes(&cluster, "read"), 2 * MIB + 5 * BLOCK + 2000);
     assert_eq!(row(&cluster, "golden")["indexed"], true);
-    // The header, and for each stretch two pieces and two blocks above them. The name is remembered with a fingerprint and a mark.
-    assert_eq!(array_bytes(&cluster, "write") - written, 9 * BLOCK + 33 + "golden".len());
+    // The header, and for each stretch two pieces and two blocks above them. The name is remembered with a fingerprint.
+    assert_eq!(array_bytes(&cluster, "write") - written, 9 * BLOCK + 32 + "golden".len());
     assert_same("the image", &cluster.connect(0, "golden").read(70 << 30, MIB), &content);
 }
 
