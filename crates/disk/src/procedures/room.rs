@@ -1,5 +1,6 @@
 //! Keeps batches from taking the array's last room, which the cleaner needs in order to free any (D6).
 
+use super::detour::own_folder;
 use crate::state::disk::Disk;
 use blockpool_block::{FolderOp, FolderReply, Time};
 use std::time::Duration;
@@ -25,7 +26,7 @@ impl Room {
             self.bytes -= bytes;
             return true;
         }
-        let Ok(FolderReply::Room(room)) = disk.io.folder(FolderOp::Room).await else { return true };
+        let Ok(FolderReply::Room(room)) = own_folder(disk, FolderOp::Room).await else { return true };
         let reserve =
             (room.total_bytes / RESERVE_SHARE).min(RESERVE_SEGMENTS * u64::from(disk.config.store.segment_bytes));
         let left = room.free_bytes.checked_sub(reserve + bytes);
