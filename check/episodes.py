@@ -349,7 +349,7 @@ def failing_array(rig):
     for turn in range(4):
         disk = draw.choice(rig.disks)
         fault, owner = draw.choice(["fail", "fail", "vanish", "hang"]), rig.holders(disk)[0]
-        host, volume = draw.choice([(None, None), (owner, None), *((None, place) for place in rig.places(disk))])
+        host, volume = draw.choice([(None, None), (owner, None), *((None, scope) for scope in rig.scopes(disk))])
         with rig.errors_allowed(), lab.mount_fault(fault, host, volume):
             time.sleep(draw.uniform(2, 5))
             if turn % 2:
@@ -385,7 +385,7 @@ def medley(rig):
                     leaving += _terminate(rig, [host])
                 elif step == "mount" and lab.backend == "mount":
                     fault = draw.choice(["fail", "full", "vanish", "detach", "hang", "late-writes", "no-fallocate"])
-                    volume = draw.choice([None, None, *rig.places(disk)]) if fault in ("fail", "hang", "late-writes") else None
+                    volume = draw.choice([None, None, *rig.scopes(disk)]) if fault in ("fail", "hang", "late-writes") else None
                     if fault in ("fail", "vanish", "detach"):
                         faults.enter_context(rig.errors_allowed())
                     faults.enter_context(lab.mount_fault(fault, draw.choice([host, None]), volume))
@@ -1049,8 +1049,8 @@ def array_fails_in_reopen(rig):
     rig.boot()
     rig.stop_watching()
     disk = draw.choice(["blank", "tiny"])
-    others = [("fail", None, rig.plain()[0]), ("fail", draw.choice(lab.hosts), None), ("fail", None, None), ("vanish", None, None), ("hang", None, None)]
-    for turn, fault in enumerate([("fail", None, rig.folders[disk]), *draw.sample(others, 2)]):
+    others = [("fail", None, rig.plain()[0]), ("fail", None, rig.folders[disk]), ("fail", draw.choice(lab.hosts), None), ("fail", None, None), ("vanish", None, None), ("hang", None, None)]
+    for turn, fault in enumerate([("fail", None, rig.scopes(disk)[0]), *draw.sample(others, 2)]):
         since = _cut_power(rig)
         lab.start(*lab.etcd, *lab.hosts)
         rig.waiting_disks()
@@ -1471,8 +1471,10 @@ def _recover(rig, promise, since, dead=(), may_be_gone=(), leaving=(), rebooted=
     for disk in set(may_be_gone) - set(lab.listing()):
         rig.observe([promise, P.DELETE], not rig.content(disk, limit=5), f"{disk} is not listed, and is served")
         rig.forget(disk)
-    lossless = [promise] if len(dead) <= rig.replicas else []
-    rig.reopen(rig.disks, since, lossless=lossless + [P.RECOVER] * is_confirmed)
+    is_within_n = len(dead) <= rig.replicas
+    if not is_within_n and is_confirmed:  # Only the operator's reopen may give writes up.
+        _probe(rig, P.RECOVER, rig.disks)
+    rig.reopen(rig.disks, since, lossless=[promise, *[P.RECOVER] * is_confirmed] * is_within_n)
     rig.put_on_trial()
     rig.set_habits(patience=5, moves=0.15)
     rig.start_guests()
@@ -1788,7 +1790,7 @@ def _without_rest(rig, kinds, seconds=50, **habits):
         elif kind == "mount" and lab.backend == "mount" and len(faults) < 2:
             how = draw.choice(["fail", "full", "vanish", "hang", "late-writes"])
             disk = draw.choice(rig.disks)
-            volume = draw.choice([None, *rig.places(disk)]) if how in ("fail", "hang", "late-writes") else None
+            volume = draw.choice([None, *rig.scopes(disk)]) if how in ("fail", "hang", "late-writes") else None
             rig.record.add("fault", what=f"mount: {how} {volume}", nodes=[host])
             fault.enter_context(lab.mount_fault(how, host, volume))
             faults.append((time.monotonic() + draw.choice([0, 0.5, 1.5, 4]), fault))
@@ -1837,7 +1839,7 @@ def partings(rig):
         with contextlib.ExitStack() as faults:
             if lab.backend == "mount" and draw.random() < 0.5:  # So that logs aren't empty.
                 faults.enter_context(rig.errors_allowed())
-                faults.enter_context(lab.mount_fault("fail", None, rig.folders[draw.choice(rig.disks)]))
+                faults.enter_context(lab.mount_fault("fail", None, rig.scopes(draw.choice(rig.disks))[0]))
             if draw.random() < 0.5:
                 faults.enter_context(lab.paused(*lab.etcd))
             else:
@@ -2602,7 +2604,7 @@ def _strand_logs(rig, faults):
         elif kind == "array":
             rig.crash_array()
         else:
-            with lab.mount_fault(kind, owner, draw.choice([None, *rig.places(disk)]) if kind == "fail" else None):
+            with lab.mount_fault(kind, owner, draw.choice([None, *rig.scopes(disk)]) if kind == "fail" else None):
                 time.sleep(2)
         time.sleep(draw.uniform(0, 1.5))
     rig.set_habits(patience=draw.choice([None, 3, 6]))

@@ -150,6 +150,10 @@ class Rig:
         """What it has on the array: its folder, and then its home volume if it has one."""
         return [self.folders[disk], *self.plain([disk])]
 
+    def scopes(self, disk):
+        """What a fault of the mount may strike. The first is the content of its folder's files, which spares the head."""
+        return [f"{self.folders[disk]}/*", *self.places(disk)]
+
     def files(self, disk):
         return sorted(path for path in (self.lab.volumes / self.folders[disk]).iterdir() if path.is_file() and path.stat().st_size)
 
