@@ -2314,7 +2314,7 @@ def array_moves(rig):
 
 
 @episode(FILES)
-def upgrade(rig):
+def upgrade_from_0_1_0(rig):
     """What 0.1.0 left in etcd is adopted, with volumes that have no bitmaps. The first runs of the command are killed."""
     rig.up()
     lab, saved = rig.lab, Path(__file__).resolve().parent.parent / "crates/lab/tests/end_to_end/upgrading/etcd-0.1.0.json"
@@ -2339,6 +2339,45 @@ def upgrade(rig):
         rig.locate(disk)
         rig.guest(disk)
     rig.boot()
+    rig.finish()
+
+
+@episode(FILES if "BLOCKPOOL_0_2_0" in os.environ else [])
+def upgrade_from_0_2_0(rig):
+    """0.2.0 writes to a blank disk and to clones, and is drained and stopped. The first runs of the upgrade are killed, and the array crashes."""
+    lab, draw, programs, new = rig.lab, rig.draw, rig.folder / "programs", rig.lab.programs
+    programs.mkdir()
+    (programs / "blockpool-lab").symlink_to(new / "blockpool-lab")
+    (programs / "blockpool").symlink_to(Path(os.environ["BLOCKPOOL_0_2_0"]).resolve() / "blockpool")
+    lab.programs, shape = programs, Shape.scattered(1, 512, 8, draw)
+    rig.up(memory_mib=64)
+    rig.image("gold", shape)
+    for disk, verb, options in [("blank", "create", ["--size", "1GiB"]), ("linked", "clone", ["--from", "gold"]), ("whole", "clone", ["--from", "gold", "--whole"])]:
+        lab.operate("disk", verb, disk, *options)
+        rig.record.add("disk", disk=disk, cells=shape.cells, clone=verb == "clone")
+        rig.shapes[disk] = shape
+        rig.disks.append(disk)
+        changes = [(draw.choice([wire.WRITE, wire.WRITE, wire.TRIM]), start * BLOCK, 8 * BLOCK) for start in draw.sample(shape.starts, 300)]
+        rig.flood(disk, draw.choice(lab.hosts), changes, attaches=lab.attempt("help", "disk", "attach")[0])
+    rig.switch("linked", "durable-flush", True)
+    rig.insist([P.CLEAN], "clean disks", lambda: not rig.drain() or [row for row in lab.listing().values() if row["state"] != "clean"])
+    _terminate(rig, lab.hosts)
+    rig.insist([P.ORDERLY], "daemons to end after SIGTERM", lambda: [host for host in lab.hosts if lab.pid(host)])
+    (programs / "blockpool").unlink()
+    (programs / "blockpool").symlink_to(new / "blockpool")
+    for turn in range(1, 5):
+        due = time.monotonic() + turn * draw.uniform(0.1, 0.5)
+        lab.kill_when(lambda: time.monotonic() > due, "upgrade")
+        rig.crash_array()
+    rig.must_run([P.UPGRADE, P.INTERRUPTED], "upgrade")
+    lab.start(*lab.hosts)
+    rig.put_on_trial(P.UPGRADE)
+    rig.must_read([P.UPGRADE], [*rig.disks, "gold"])
+    for disk in rig.disks:
+        rig.locate(disk)
+        rig.guest(disk)
+    rig.boot()
+    _power_cut(rig)
     rig.finish()
 
 

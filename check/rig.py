@@ -345,8 +345,8 @@ class Rig:
             time.sleep(0.5)
         return list(runs[-1] or [])
 
-    def flood(self, disk, host, changes):
-        """Sends (command, offset, length) as fast as they are answered. The disk's guest must not be running."""
+    def flood(self, disk, host, changes, attaches=True):
+        """Sends (command, offset, length) as fast as they are answered. The disk's guest must not be writing."""
 
         async def send_all(connection):
             for at in range(0, len(changes), 32):
@@ -356,7 +356,7 @@ class Rig:
             return True
 
         self.figure("requests in floods", len(changes))
-        with self.attached(disk, host) as export:
+        with self.attached(disk, host) if attaches else contextlib.nullcontext(disk) as export:
             is_answered = self._connected(self.lab.sockets[host], export, RECOVERY_SECONDS, send_all)
         if not self.observe([P.NO_ERRORS], is_answered, f"a flood of {len(changes)} requests to {disk} failed, or had no end in {RECOVERY_SECONDS} s"):
             raise Stuck
@@ -517,7 +517,9 @@ class Rig:
 
                 def attempt():
                     if self.row(disk)["state"] == "waiting":
-                        self.lab.attempt("disk", "reopen", disk, "--accept-data-loss", *["--accept-damage"] * (bad_block is not None))
+                        refusal = self.lab.attempt("disk", "reopen", disk, "--accept-data-loss")[1]
+                        if bad_block is not None and (consent := re.search(r"--accept-damage \w+", refusal)):
+                            self.lab.attempt("disk", "reopen", disk, "--accept-data-loss", *consent[0].split())
                     got[:] = self.content(disk, limit=30, bad_block=bad_block) or []
                     return not got and disk
 
