@@ -602,7 +602,7 @@ def _absent(rig, host, way):
         if way == "off":
             lab.power_off(host)
         else:
-            faults.enter_context(lab.paused(host))
+            faults.enter_context(lab.cut(host) if way == "cut" else lab.paused(host))
         yield
 
 
@@ -627,7 +627,7 @@ def long_unfenced(rig):
     rig.disk("through", Shape.whole(2), "write-through", host="host-0", layout="layered", moves=0, crashes=0, patience=None)
     rig.boot()
     rig.put_on_trial(P.NO_WAIT_FOR_FENCE)
-    way = "off" if lab.backend == "mount" and rig.draw.random() < 0.5 else "paused"
+    way = rig.draw.choice(["off", "paused", "cut"]) if lab.backend == "mount" else "paused"
     with _absent(rig, "host-0", way):
         time.sleep(0.5)
         since = rig.record.count
@@ -645,7 +645,9 @@ def long_unfenced(rig):
             _crash(rig, [successor])
             time.sleep(5)
             lab.start(successor)
-        time.sleep(5)
+        with rig.draw.choice([lab.paused, lab.cut])(rig.draw.choice(lab.hosts[1:] + lab.etcd)):
+            time.sleep(5)
+        rig.await_guests([P.RECOVERS, P.NO_WAIT_FOR_FENCE])
         _check_unfenced(rig, rig.disks, since)
     if way == "off":
         time.sleep(1)
@@ -2352,14 +2354,14 @@ def upgrade_from_0_2_0(rig):
     lab.programs, shape = programs, Shape.scattered(1, 512, 8, draw)
     rig.up(memory_mib=64)
     rig.image("gold", shape)
-    for disk, verb, options in [("blank", "create", ["--size", "1GiB"]), ("linked", "clone", ["--from", "gold"]), ("whole", "clone", ["--from", "gold", "--whole"])]:
+    for disk, verb, options in [("blank", "create", ["--size", "1GiB"]), ("clone", "clone", ["--from", "gold"]), ("durable", "clone", ["--from", "gold"])]:
         lab.operate("disk", verb, disk, *options)
         rig.record.add("disk", disk=disk, cells=shape.cells, clone=verb == "clone")
         rig.shapes[disk] = shape
         rig.disks.append(disk)
         changes = [(draw.choice([wire.WRITE, wire.WRITE, wire.TRIM]), start * BLOCK, 8 * BLOCK) for start in draw.sample(shape.starts, 300)]
         rig.flood(disk, draw.choice(lab.hosts), changes, attaches=lab.attempt("help", "disk", "attach")[0])
-    rig.switch("linked", "durable-flush", True)
+    rig.switch("durable", "durable-flush", True)
     rig.insist([P.CLEAN], "clean disks", lambda: not rig.drain() or [row for row in lab.listing().values() if row["state"] != "clean"])
     _terminate(rig, lab.hosts)
     rig.insist([P.ORDERLY], "daemons to end after SIGTERM", lambda: [host for host in lab.hosts if lab.pid(host)])
