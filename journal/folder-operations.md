@@ -42,7 +42,7 @@ The stand-in charges one op for a listing or a read of the head, so it flatters 
 - Only the last part of a path is looked up afresh. If somebody moves a disk's whole folder away and puts a copy in its place, an NFS client may go on
   using the original for up to `acdirmax`, a minute. The witness in etcd (S7) is what notices a copy that is behind.
 - FUSE doesn't tell its server that a lookup is forced. So the slow mount caches no name in a disk's folder, and only the NFS scenes test that caching.
-- The stand-in stores folders' files as they are. `--store-patterns` and `--volatile-cache` don't apply to them yet, and a large storm on one machine will need the first.
+- The stand-in stores folders' files as they are. `--store-patterns` and `--volatile-cache` didn't apply to them at first, [and now do](lab-on-folders.md).
 - SMB, GlusterFS and `softreval` are refused at the first use of a folder. That belongs at `array init` and at a daemon's start, once disks are folders.
 - No room is held back yet for renames on a full array. ext4 needed none.
 
