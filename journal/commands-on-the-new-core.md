@@ -47,7 +47,8 @@ The loss of unlogged writes needs no code, since it is what every power cut cost
 A head names only a session's number. The array's own list of writers says whose that is.
 
 - The fence agent's report marks only the session that was found silent. It is the only one known to be older than the answer.
-- `fence` marks every writer of a host that is down. For a host that runs, it marks only the sessions that some disk waits for, since the list doesn't say which writer is the running daemon's.
+- `fence` marks every writer of a host that is down. A daemon that runs says which writers are its own, and those stay.
+  The first version marked whatever disks waited for, unless the writer answered. That would have fenced a live daemon whose mount hangs.
 
 ## What `status` missed
 

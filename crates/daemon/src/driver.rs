@@ -355,6 +355,7 @@ impl Driver {
                 .array_watch
                 .health(clock::now())
                 .with_lost_writes(&self.background.array.volumes_awaiting_reboot()),
+            sessions: self.background.array.own_sessions(),
             host: self.host.status(),
         };
         Snapshot {

@@ -32,15 +32,13 @@ impl Operator {
         let mut sessions = on_array(self.array.sessions_of(name)).await.with_context(unreachable)?;
         let entry = self.host(name).await?;
         let running = self.running(&entry).await?;
-        // Its session must stay, since it may be alive. To succeed now would say that its disks no longer wait.
-        ensure!(
-            running.is_empty() || self.contacts.status_now(entry.address).await.is_ok_and(|it| running == [it.id]),
-            "{name} is still a member, but doesn't answer; if it is off, try again in a few seconds"
-        );
         if !running.is_empty() {
-            // The array doesn't say which writer is the running daemon's. That one gives up any session that a disk
-            // waits for, or says below that it can't.
-            sessions = self.awaited_sessions(name).await?;
+            // Its own sessions must stay, since it is alive. To succeed now would say that its disks no longer wait.
+            let daemon = self.contacts.status_now(entry.address).await.ok().filter(|daemon| running == [daemon.id]);
+            let daemon = daemon.with_context(|| {
+                format!("{name} is still a member, but doesn't answer; if it is off, try again in a few seconds")
+            })?;
+            sessions.retain(|session| !daemon.has_opened(*session));
             ensure!(!sessions.is_empty(), "{name} is running, and has left nothing to fence");
         }
         self.ensure_no_writer_answers(name, &sessions).await?;
@@ -51,15 +49,6 @@ impl Operator {
             self.etcd.mark_powered_off(&entry).await?;
         }
         Ok(sessions.len())
-    }
-
-    /// The sessions of this host for whose end some disk's write-back waits (S13).
-    async fn awaited_sessions(&self, name: &str) -> Result<Vec<SessionId>> {
-        let mut sessions = Vec::new();
-        for session in unfenced_sessions(&self.contacts.survey().await?) {
-            sessions.extend(self.holder_of(session).await.filter(|holder| holder == name).map(|_| session));
-        }
-        Ok(sessions)
     }
 
     /// A writer process outlives its daemon, so a host that looks dead may still be on, with writes in flight.
@@ -133,7 +122,10 @@ impl Operator {
         let entry = self.host(name).await?;
         ensure!(self.running(&entry).await?.is_empty(), "{name} is running; evacuate it first");
         ensure!(self.etcd.retire(&entry).await?, "{name} has just started again; evacuate it first");
-        if !self.awaited_sessions(name).await?.is_empty() {
+        // If this fails, `blockpool recover` will only name one host too many.
+        _ = timeout(ANSWER_WITHIN, self.notices.sign_out(name)).await;
+        let awaited = unfenced_sessions(&self.contacts.survey().await?).into_iter().map(|session| self.holder_of(session));
+        if join_all(awaited).await.contains(&Some(name.into())) {
             notice(&format!(
                 "{name} is still not fenced, and disks wait for that; if it is off, run `blockpool fence {name} --powered-off`"
             ));

@@ -3,7 +3,7 @@
 use super::contacts::Survey;
 use super::list::DiskRow;
 use super::some_of;
-use blockpool_block::Incarnation;
+use blockpool_block::{Incarnation, SessionId};
 
 pub(super) struct PowerOffAdvice<'a> {
     pub survey: &'a Survey,
@@ -27,21 +27,22 @@ impl PowerOffAdvice<'_> {
     }
 
     /// The next step for disks whose write-back waits until this host can't write any more. None if it is unknown.
-    pub fn to_fence(&self, name: &str) -> Option<String> {
-        self.survey.hosts.values().find(|entry| entry.name == name).map(|entry| self.to_fence_known(entry.id, name))
+    pub fn to_fence(&self, name: &str, session: SessionId) -> Option<String> {
+        self.survey.hosts.values().find(|entry| entry.name == name).map(|entry| self.to_fence_known(entry.id, name, session))
     }
 
-    fn to_fence_known(&self, host: Incarnation, name: &str) -> String {
+    fn to_fence_known(&self, host: Incarnation, name: &str, session: SessionId) -> String {
         let vouch = format!("`blockpool fence {name} --powered-off`");
         if self.survey.is_member(host) && !self.survey.has_answered(host) {
             format!(
                 "{name} is still a member, but doesn't answer; look again in a few seconds, and check its daemon's log"
             )
         } else if self.survey.is_member(host) {
+            let after_reboot = format!(". If its machine has been rebooted since and this lasts, run {vouch}");
             format!(
                 "{name} is alive, but some of its writes may still land: leave it running, and check its path to the \
-                 array. If only a reboot can end them, migrate its VMs and run `blockpool evacuate {name}` first. If its \
-                 machine has been rebooted since and this lasts, run {vouch}"
+                 array. If only a reboot can end them, migrate its VMs and run `blockpool evacuate {name}` first{}",
+                if self.survey.answers().any(|daemon| daemon.has_opened(session)) { "" } else { &after_reboot }
             )
         } else if let Some(warning) = self.warning(host) {
             format!("{warning}. Only if it has lost its power already, run {vouch}")

@@ -4,12 +4,13 @@ use super::frame::{read_json, write_json};
 use super::health::ArrayHealth;
 use super::hello::{CallFor, greet};
 use crate::tls::Credentials;
-use blockpool_block::{DiskId, DiskRecord, Fingerprint, Image, Incarnation, Token, Volume};
+use blockpool_block::{DiskId, DiskRecord, Fingerprint, Image, Incarnation, SessionId, Token, Volume};
 use blockpool_disk::{Command, CommandError, Outcome};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::Mutex;
 use std::time::Duration;
 use tokio::net::TcpStream;
@@ -40,7 +41,15 @@ pub struct HostStatus {
     pub longest_waits: BTreeMap<String, Duration>,
     #[serde(default)]
     pub array: ArrayHealth,
+    /// Those on the array that are this daemon's, and not an earlier one's of its host.
+    pub sessions: Vec<RangeInclusive<SessionId>>,
     pub host: blockpool_host::Status,
+}
+
+impl HostStatus {
+    pub fn has_opened(&self, session: SessionId) -> bool {
+        self.sessions.iter().any(|own| own.contains(&session))
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

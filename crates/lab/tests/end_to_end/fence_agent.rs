@@ -207,6 +207,7 @@ fn a_member_that_is_silent_on_the_mount_is_not_asked_about() {
     let _guest = site.move_guest("d00");
     sleep(4 * GRACE);
     let (row, status) = (cluster.disk("d00"), site.status());
+    assert!(cluster.fails("fence host-0 --powered-off").contains("is running"));
     cluster.heal_mounts(None).unwrap();
 
     assert!(row["state"] == "dirty" && row["unfenced"] == json!(["host-0"]), "{row}");

@@ -20,6 +20,7 @@ use blockpool_block::{SessionId, VolumeId, VolumeName};
 use futures::executor::block_on;
 use std::collections::{HashMap, HashSet};
 use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -186,6 +187,11 @@ impl Sessions {
         let state = self.state();
         let own = state.writers.last().filter(|own| own.writer.has_died())?;
         Some(own.writer.id().session(own.next_session - 1))
+    }
+
+    pub fn own(&self) -> Vec<RangeInclusive<SessionId>> {
+        let all_of = |writer: WriterId| writer.session(0)..=writer.session(ALL_SESSIONS - 1);
+        self.state().writers.iter().map(|own| all_of(own.writer.id())).collect()
     }
 
     pub fn volumes_awaiting_reboot(&self) -> Vec<VolumeName> {

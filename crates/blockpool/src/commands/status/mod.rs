@@ -74,7 +74,7 @@ pub struct Totals {
 impl Totals {
     fn of(status: &HostStatus) -> Totals {
         let (pool, log) = (&status.host.pool, &status.host.log);
-        let can_drain = status.array == ArrayHealth::default()
+        let can_drain = status.array == ArrayHealth { room: status.array.room, ..ArrayHealth::default() }
             && status.host.disks.iter().all(|disk| disk.trouble.is_none());
         let owned = || status.host.disks.iter().flat_map(|disk| &disk.logs).filter(|log| log.role == Role::Owner);
         let dirty_bytes = owned().map(|log| log.unlogged_bytes).sum();
