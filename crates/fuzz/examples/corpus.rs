@@ -8,8 +8,9 @@ fn main() -> std::io::Result<()> {
         ("nbd_client", samples::nbd_client()),
         ("index", samples::index()),
         ("manifest", samples::manifest()),
-        ("saved_log", samples::saved_log()),
-        ("block_map", samples::block_map()),
+        ("head", samples::head()),
+        ("segment", samples::segment()),
+        ("map_page", samples::map_page()),
         ("boot_trace", samples::boot_trace()),
     ];
     for (target, samples) in targets {

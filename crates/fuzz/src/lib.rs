@@ -2,18 +2,14 @@
 //!
 //! `fuzz/` runs them under libFuzzer, and this crate's test runs them on seeded mutations with a stable compiler.
 
-mod block_map;
+mod folder;
 mod index;
 mod nbd;
-mod redo;
 pub mod samples;
-mod saved_log;
 
-pub use block_map::block_map;
+pub use folder::{head, map_page, segment};
 pub use index::index;
 pub use nbd::{nbd_client, nbd_server};
-pub use redo::redo_log;
-pub use saved_log::saved_log;
 
 use blockpool_array::manifests::Manifest;
 use blockpool_pool::boot_trace;
@@ -42,7 +38,7 @@ pub fn manifest(input: &[u8]) {
     let volume = blockpool_block::VolumeId(1);
     let checksummed = [input, format!("\n{}\n", blake3::hash(input)).as_bytes()].concat();
     for manifest in [input, &checksummed].into_iter().filter_map(|bytes| Manifest::decode(volume, bytes).ok()) {
-        assert!(!manifest.volume().name.contains('/'), "a name leads out of the folder");
+        assert!(!manifest.name().contains('/'), "a name leads out of the folder");
         assert_eq!(Manifest::decode(volume, &manifest.encode()), Ok(manifest));
     }
 }

@@ -1,7 +1,8 @@
 //! Well-formed inputs, for mutation to start from.
 
-use blockpool_array::manifests::{DiskManifest, Manifest, Origin};
-use blockpool_block::{DiskId, Fingerprint, Image, ImageId, Volume, VolumeId};
+use crate::folder::{STORED_BLOCK, checkpoint, child, layer};
+use blockpool_array::manifests::Manifest;
+use blockpool_block::{DiskId, DiskRecord, Fingerprint, Image, ImageId, Volume, VolumeId};
 use blockpool_nbd::{Command, ReplyStyle, Request};
 
 fn option(code: u32, data: &[u8]) -> Vec<u8> {
@@ -37,14 +38,23 @@ pub fn nbd_client() -> Vec<Vec<u8>> {
     vec![session, b"nbd://[::1]:10809/a%20b".into(), b"nbd+unix:///disk?socket=/run/nbd".into()]
 }
 
-/// Roaring bitmaps in the portable format: two containers that are arrays, two that have runs, and one that has bits.
-pub fn block_map() -> Vec<Vec<u8>> {
-    let arrays = vec![12_346, 0, 2, 0, 0, 2, 9, 0, 24, 0, 30, 0, 0, 5, 700, 65_535];
-    let bits = [&[12_346, 0, 1, 0, 3, 32_767, 16, 0][..], &[0x5555; 4096]].concat();
-    let bytes = |words: Vec<u16>| words.into_iter().flat_map(u16::to_le_bytes).collect::<Vec<u8>>();
-    let runs =
-        [bytes(vec![12_347, 1]), vec![0b11], bytes(vec![0, 19, 7, 65_535, 2, 0, 9, 50, 9, 1, 0, 65_535])].concat();
-    vec![bytes(arrays), runs, bytes(bits)]
+/// The fields of a closed head, of a deleted one, and of one with two holders and an attachment.
+pub fn head() -> Vec<Vec<u8>> {
+    let with = |set: &[(usize, u8)]| (0..146).map(|at| set.iter().find(|it| it.0 == at).map_or(0, |it| it.1)).collect();
+    vec![with(&[]), with(&[(8, 255)]), with(&[(8, 2), (12, 1), (20, 2), (81, 1), (89, 9)])]
+}
+
+/// A leaf with zeros, zeros at home and a stored block, and a branch above it. Each comes after its height.
+pub fn map_page() -> Vec<Vec<u8>> {
+    let stored = [&[0, 4][..], &Fingerprint::of(&STORED_BLOCK).0, &[0, 0, 0, 0, 0x80, 0x20]].concat();
+    let leaf = [&[1, 1, 0, 3, 0, 0, 30, 0, 1, 33][..], &stored].concat();
+    vec![[&[0], &leaf[..]].concat(), [&[1, 1], &child(4096, &leaf)[..]].concat()]
+}
+
+/// The bodies of a batch, a checkpoint and a rescue.
+pub fn segment() -> Vec<Vec<u8>> {
+    let batch = [&[0, 2, 3, 0, 4, 1, 1][..], &Fingerprint::of(&STORED_BLOCK).0, &[0]].concat();
+    vec![batch, checkpoint(&map_page()[0]), [&[2, 1], &layer(&map_page()[0])[..], &[0]].concat()]
 }
 
 /// Bodies: one boot and four, each with a reader, three steps, and whether it is complete.
@@ -61,28 +71,12 @@ pub fn index() -> Vec<Vec<u8>> {
         .collect()
 }
 
-/// Headers with no entry and with two runs of zeros.
-pub fn saved_log() -> Vec<Vec<u8>> {
-    let run = |start, end| {
-        [&[start, end, 1, 9][..], &postcard::to_stdvec(&blockpool_block::Fingerprint::ZERO).unwrap()].concat()
-    };
-    vec![[vec![1, 0, 0, 1], vec![0; 40]].concat(), [vec![1, 0, 0, 1, 2], run(0, 4), run(6, 7)].concat()]
-}
-
 /// The first lines of an image's manifest and of a clone's.
 pub fn manifest() -> Vec<Vec<u8>> {
     let volume = |name: &str| Volume::new(name, VolumeId(1), 1 << 30);
     let image = Image { id: ImageId(2), volume: volume("base.1"), index: Some(Fingerprint([7; 32])) };
-    let disk = DiskManifest {
-        id: DiskId(3),
-        volume: volume("vm.1"),
-        redo_log: volume("_redo.vm.1.0000000000000001.0000000000000001"),
-        origin: Some(Origin { image: image.id, volume: image.volume.clone(), linked: true }),
-        origin_index: image.index,
-        write_through: false,
-        has_unfinished_switch: false,
-        durable_flush: true,
-    };
+    let (origin, home) = (Some(image.clone()), Some(volume("vm.1")));
+    let disk = DiskRecord { id: DiskId(1), name: "vm.1".into(), size_bytes: 1 << 30, origin, home };
     let first_line = |manifest: Manifest| manifest.encode().into_iter().take_while(|byte| *byte != b'\n').collect();
     [Manifest::Image(image), Manifest::Disk(disk)].map(first_line).into()
 }

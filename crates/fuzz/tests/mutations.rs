@@ -74,13 +74,18 @@ fn nbd_client() {
 }
 
 #[test]
-fn block_map() {
-    fuzz(blockpool_fuzz::block_map, &samples::block_map(), 3000, 16 << 20);
+fn head() {
+    fuzz(blockpool_fuzz::head, &samples::head(), 100_000, 1 << 20);
 }
 
 #[test]
-fn redo_log() {
-    fuzz(blockpool_fuzz::redo_log, &[noise(3000, 41, 256), noise(500, 201, 256)].concat(), 3500, 8 << 20);
+fn segment() {
+    fuzz(blockpool_fuzz::segment, &samples::segment(), 10_000, 16 << 20);
+}
+
+#[test]
+fn map_page() {
+    fuzz(blockpool_fuzz::map_page, &samples::map_page(), 10_000, 16 << 20);
 }
 
 #[test]
@@ -91,13 +96,6 @@ fn boot_trace() {
 #[test]
 fn manifest() {
     fuzz(blockpool_fuzz::manifest, &samples::manifest(), 50_000, 1 << 20);
-}
-
-#[test]
-fn saved_log() {
-    let headers = samples::saved_log().into_iter().cycle().take(4000);
-    let inputs = Vec::from_iter(headers.chain(noise(1000, 60, 256)).chain(noise(3000, 60, 3)));
-    fuzz(blockpool_fuzz::saved_log, &inputs, inputs.len(), 8 << 20);
 }
 
 #[test]
