@@ -165,6 +165,43 @@ empty_etcd() { etcd_ctl del --prefix /blockpool/ >/dev/null || exit 2; }
 kill_etcd() { kill -9 "$(pid etcd-0)"; }
 # "Empty etcd" in docs/recovery.md
 new_etcd() { sleep 0.3; rm -rf "$L/etcd/etcd-0"; lab restart etcd-0 --kill || exit 2; }
+# folder_has DISK OFFSET LENGTH BYTE: as read from the array alone
+folder_has() { rm -f "$W/exported"; bp disk export "$1" "$W/exported" --from "$V" &>/dev/null && [ "$(differing "$W/exported" "${@:2}")" = 0 ]; }
+# log_shim NAME: builds $W/NAME.so. While $W/NAME.hold exists, its daemon's writes to disks' folders wait, and make $W/NAME.held.
+# While $W/NAME.full exists, they fail.
+log_shim() { shim "$1" <<END
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t at) {
+  char link[32], path[4096] = ""; sprintf(link, "/proc/self/fd/%d", fd);
+  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/_blockpool-disks/")) {
+    while (!access("$W/$1.hold", F_OK)) close(creat("$W/$1.held", 0600)), usleep(10000);
+    if (!access("$W/$1.full", F_OK)) return errno = ENOSPC, -1;
+  }
+  return syscall(SYS_pwrite64, fd, bytes, length, at);
+}
+END
+}
+# killed_recover: a run that is killed once it has replaced the marker, as it opens a manifest
+killed_recover() {
+  shim killed <<'END'
+#include <fcntl.h>
+#include <signal.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int open64(const char *path, int flags, ...) {
+  __builtin_va_list rest; __builtin_va_start(rest, flags);
+  if (strstr(path, "_manifest.")) raise(SIGKILL);
+  return syscall(SYS_openat, AT_FDCWD, path, flags, __builtin_va_arg(rest, int));
+}
+END
+  LD_PRELOAD=$W/killed.so "$BIN/blockpool" recover --abandon-hosts; [ $? = 137 ] || exit 2
+}
 # Follows docs/recovery.md to the end. Hosts that are named were switched off, and come back.
 recover_by_the_guide() {
   local h

@@ -232,7 +232,7 @@ impl Entry {
     /// Takes the next manifest's number from any command of the old cluster that was paused before it could write that.
     /// False if such a command came first.
     async fn write_again(&self, array: &Array) -> Result<bool, Error> {
-        // No command writes a disk's manifest a second time.
+        // Any later manifest of a disk says the same.
         if matches!(self.manifest, Manifest::Disk(_)) && !self.is_changed {
             return Ok(true);
         }
