@@ -43,7 +43,7 @@ mod package;
 mod power_cuts;
 mod old_names;
 mod records;
-// mod recovery;
+mod recovery;
 // mod redo_logs;
 mod reopening;
 mod releasing;

@@ -1,4 +1,4 @@
-//! What torture found on the slow mount, each made to happen every time.
+//! Races on the slow mount, each made to happen every time.
 
 use crate::harness::{Cluster, MIB, wait_until};
 use blockpool_array::{Array, ArrayConfig};

@@ -25,8 +25,10 @@ struct Disk {
 
 #[derive(PartialEq)]
 enum State {
-    /// Its last writes are on the array, or with a daemon that is putting them there.
+    /// Its last writes are on the array.
     Whole,
+    /// A daemon that has answered has yet to put them there.
+    Awaited,
     /// None of its holders has answered or left a rescue file, so it waits (S10).
     Orphaned,
     /// It is never served again (D11). It keeps its name, so that the command that was removing it can be finished.
@@ -61,7 +63,7 @@ impl Disks {
 
     pub fn problems(&self) -> impl Iterator<Item = String> {
         self.0.iter().filter_map(|Disk { record: DiskRecord { name, .. }, state, .. }| match state {
-            State::Whole | State::Orphaned => None,
+            State::Whole | State::Awaited | State::Orphaned => None,
             State::HalfRemoved => Some(format!("{name} was being deleted or released; run that command again")),
             State::Unread(Trouble::NoFolder) => {
                 Some(format!("{name}: its folder is missing; if it was being deleted or released, run that again"))
@@ -75,11 +77,11 @@ impl Disks {
     }
 
     pub fn summary(&self) -> String {
-        let orphans = self.0.iter().filter(|disk| disk.state == State::Orphaned);
-        match &Vec::from_iter(orphans.map(|disk| &*disk.record.name))[..] {
+        let waiting = self.0.iter().filter(|disk| matches!(disk.state, State::Awaited | State::Orphaned));
+        match &Vec::from_iter(waiting.map(|disk| &*disk.record.name))[..] {
             [] => "No disk has lost its last writes.".into(),
             names => format!(
-                "These disks wait, since the hosts with their last writes are silent or gone: {}. If none of those \
+                "These disks wait, since the hosts with their last writes are stuck, silent or gone: {}. If none of those \
                  comes back, give the writes up with `blockpool disk reopen --all --accept-data-loss`.",
                 some_of(names)
             ),
@@ -107,8 +109,8 @@ async fn look(array: &Array, record: DiskRecord, roll: &Roll, folder_is_current:
         Err(trouble) => State::Unread(trouble.clone()),
         Ok(Head { tenure: Tenure::Deleted, .. }) => State::HalfRemoved,
         Ok(Head { tenure: Tenure::Closed, .. }) => State::Whole,
-        Ok(head) if head.holders().any(|holder| roll.is_leaving(holder)) => State::Whole,
         Ok(head) if glance.is_rescued(record.id, head).await => State::Whole,
+        Ok(head) if head.holders().any(|holder| roll.is_leaving(holder)) => State::Awaited,
         Ok(_) => State::Orphaned,
     };
     Disk { record, head: head.ok(), state }

@@ -1,6 +1,6 @@
 //! Arrays that are not as blockpool left them.
 
-use super::{REOPEN, never_logging, on_mount, restart_ended_daemons, stop_site};
+use super::{ALL_LEFT, never_logging, on_mount, restart_ended_daemons, stop_site};
 use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool};
 use blockpool_array::manifests::{self, Manifest, ManifestName, Newest};
 use blockpool_lab::array::{MountFault, Scope};
@@ -11,13 +11,13 @@ use std::path::PathBuf;
 
 /// The newest manifest of this image or disk, and its file.
 fn manifest_of(cluster: &Cluster, name: &str) -> (Manifest, PathBuf) {
-    let is_it = |found: &Newest| found.content.as_ref().is_ok_and(|manifest| *manifest.volume().name == *name);
+    let is_it = |found: &Newest| found.content.as_ref().is_ok_and(|manifest| manifest.name() == name);
     let found = manifests::all_in(&cluster.volumes_dir()).unwrap().into_iter().find(is_it).unwrap();
     (found.content.unwrap(), cluster.volumes_dir().join(found.name.to_string()))
 }
 
 fn names(cluster: &Cluster) -> BTreeSet<PathBuf> {
-    let folders = [".", ".blockpool/volumes"].map(|folder| fs::read_dir(cluster.volumes_dir().join(folder)).unwrap());
+    let folders = [".", ".blockpool/volumes", "_blockpool-disks"].map(|folder| fs::read_dir(cluster.volumes_dir().join(folder)).unwrap());
     folders.into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
 }
 
@@ -25,15 +25,16 @@ fn names(cluster: &Cluster) -> BTreeSet<PathBuf> {
 fn what_is_damaged_or_missing_is_reported_and_nothing_is_removed() {
     let (cluster, image) = (never_logging(Backend::Files), random_bytes(1, MIB));
     ["golden", "unlisted"].into_iter().for_each(|name| cluster.import(name, &image));
-    cluster.ok("disk clone sound damaged absent logless --from golden");
+    cluster.ok("disk clone sound damaged logless --from golden");
+    cluster.ok("disk clone absent --from golden --plain");
     cluster.ok("disk clone orphan --from unlisted");
-    let redo_log = |disk| cluster.disk(disk)["redo_log"].as_str().unwrap().to_owned();
-    let (stray, missing, folder) = (redo_log("damaged"), redo_log("logless"), cluster.volumes_dir());
+    let folder_of = |disk| cluster.disk(disk)["folder"].as_str().unwrap().to_owned();
+    let (stray, missing, folder) = (folder_of("damaged"), folder_of("logless"), cluster.volumes_dir());
     stop_site(&cluster);
     let damaged = manifest_of(&cluster, "damaged").1;
     [&damaged, &manifest_of(&cluster, "unlisted").1].into_iter().for_each(|path| fs::write(path, "?").unwrap());
     fs::rename(folder.join("absent"), folder.join("elsewhere")).unwrap();
-    fs::remove_file(folder.join(&missing)).unwrap();
+    fs::remove_dir_all(folder.join(&missing)).unwrap();
 
     cluster.lose_etcd();
     let before = names(&cluster);
@@ -41,9 +42,9 @@ fn what_is_damaged_or_missing_is_reported_and_nothing_is_removed() {
     for words in [
         "images: 1, disks: 4.",
         &format!("{} is damaged", damaged.file_name().unwrap().display()),
-        &format!("names the redo log {stray}"),
+        &format!("names the folder {stray}"),
         "absent: this machine can't use its volume",
-        &format!("logless: its redo log {missing} is missing"),
+        "logless: its folder is missing",
         "orphan: its image unlisted has no usable manifest",
     ] {
         assert!(said.contains(words) && !said.contains("sound"), "{words} is not in: {said}");
@@ -60,12 +61,12 @@ fn what_is_damaged_or_missing_is_reported_and_nothing_is_removed() {
 #[test]
 fn a_drain_writes_manifests_again_that_are_lost_or_damaged() {
     let cluster = never_logging(Backend::Files);
-    // Each disk has three, of which the last two have the setting.
     let losses = [("newest", &[1, 2][..]), ("first", &[0]), ("all", &[0, 1, 2]), ("damaged", &[]), ("sound", &[])];
     for (disk, lost) in losses {
         cluster.ok(&format!("disk create {disk} --size 1MiB"));
         cluster.ok(&format!("disk durable-flush {disk} on"));
         let newest = manifest_of(&cluster, disk).1;
+        ["1", "2"].iter().for_each(|number| _ = fs::copy(&newest, newest.with_extension(number)).unwrap());
         lost.iter().for_each(|number| fs::remove_file(newest.with_extension(format!("{number}"))).unwrap());
     }
     fs::write(manifest_of(&cluster, "damaged").1, "?").unwrap();
@@ -80,18 +81,11 @@ fn a_drain_writes_manifests_again_that_are_lost_or_damaged() {
 }
 
 #[test]
-fn a_drain_neither_undoes_a_switch_that_is_under_way_nor_stops_at_a_manifest_that_it_cannot_read() {
+fn a_drain_does_not_stop_at_a_manifest_that_it_cannot_read() {
     let Some(cluster) = on_mount() else { return };
-    for disk in ["bad", "damaged", "switched"] {
+    for disk in ["bad", "damaged"] {
         cluster.ok(&format!("disk create {disk} --size 1MiB"));
     }
-    // The first step of `disk durable-flush switched on`.
-    let (Manifest::Disk(mut switched), path) = manifest_of(&cluster, "switched") else { panic!("it is a disk") };
-    switched.durable_flush = true;
-    fs::write(path.with_extension("1"), Manifest::Disk(switched.clone()).encode()).unwrap();
-    cluster.ok("drain");
-    assert_eq!(manifest_of(&cluster, "switched").0, Manifest::Disk(switched));
-
     let ((sound, damaged), bad) = (manifest_of(&cluster, "damaged"), manifest_of(&cluster, "bad").1);
     fs::write(damaged, "?").unwrap();
     cluster.break_mount(MountFault::Fail, Scope::volume(bad.file_name().unwrap().to_str().unwrap())).unwrap();
@@ -104,7 +98,7 @@ fn a_drain_neither_undoes_a_switch_that_is_under_way_nor_stops_at_a_manifest_tha
 fn disks_with_one_name_both_come_back() {
     let (cluster, image) = (never_logging(Backend::Files), random_bytes(1, MIB));
     cluster.import("golden", &image);
-    cluster.ok("disk clone vm other --from golden");
+    cluster.ok("disk clone vm other --from golden --plain");
     cluster.write(0, "vm", 0, &[1; 4096]);
     cluster.write(0, "other", 4096, &[2; 4096]);
     stop_site(&cluster);
@@ -113,11 +107,11 @@ fn disks_with_one_name_both_come_back() {
     else {
         panic!("both are disks")
     };
-    second.volume.name = first.volume.name;
+    (second.name, second.home.as_mut().unwrap().name) = (first.name.clone(), first.name.clone());
     fs::write(path, Manifest::Disk(second).encode()).unwrap();
     fs::rename(cluster.volumes_dir().join("other"), cluster.volumes_dir().join("vm")).unwrap();
 
-    let renamed = format!("vm.{}", first.volume.id);
+    let renamed = format!("vm.{}", first.identity());
     for is_first_time in [true, false] {
         cluster.lose_etcd();
         let said = cluster.ok("recover --accept-data-loss");
@@ -131,6 +125,26 @@ fn disks_with_one_name_both_come_back() {
         assert_same("the second", &cluster.connect(1, "vm").read(0, 8192), &[&image[..4096], &[2; 4096]].concat());
         assert!(cluster.fails("image delete golden").contains("2 clones"));
         stop_site(&cluster);
+    }
+}
+
+#[test]
+fn layered_disks_with_one_name_both_come_back() {
+    let cluster = never_logging(Backend::Files);
+    for (disk, byte) in [("vm", 1), ("other", 2)] {
+        cluster.ok(&format!("disk create {disk} --size 1MiB --layered"));
+        cluster.write(0, disk, 0, &[byte; 4096]);
+    }
+    stop_site(&cluster);
+    let (Manifest::Disk(mut second), path) = manifest_of(&cluster, "other") else { panic!("it is a disk") };
+    let identities = [manifest_of(&cluster, "vm").0.identity(), second.identity()];
+    second.name = "vm".into();
+    fs::write(path, Manifest::Disk(second).encode()).unwrap();
+    cluster.lose_etcd();
+    assert!(cluster.ok("recover").contains("disks: 2."));
+    cluster.start_all_hosts().unwrap();
+    for (identity, byte) in identities.into_iter().zip([1, 2]) {
+        assert_eq!(cluster.connect(1, &format!("vm.{identity}")).read(0, 4096), [byte; 4096]);
     }
 }
 
@@ -159,7 +173,7 @@ fn daemons_that_outlive_both_etcd_and_the_marker_still_log_their_writes() {
     fs::remove_file(marker).unwrap();
     assert!(cluster.fails("array init").contains("`blockpool recover`"));
     let said = cluster.ok("recover --accept-data-loss");
-    assert!(said.contains("Every daemon has logged all"), "{said}");
+    assert!(said.contains(ALL_LEFT), "{said}");
     restart_ended_daemons(&cluster, &[0, 1, 2]);
     assert_eq!(cluster.connect(1, "vm").read(0, 4096), [7; 4096]);
 }
@@ -174,11 +188,11 @@ fn daemons_that_have_started_since_a_power_cut_do_not_pass_for_proof_that_nothin
     (0..3).for_each(|host| cluster.restart(Node::Host(host)).unwrap());
     cluster.lose_etcd();
     let said = cluster.ok("recover");
-    assert!(said.contains("had lost all its hosts before etcd lacks its last writes"), "{said}");
+    assert!(said.contains("These disks wait") && said.contains("gone: vm."), "{said}");
 }
 
 #[test]
-fn a_copy_of_the_array_without_hard_links_keeps_its_redo_logs_through_a_reopen() {
+fn a_copy_of_the_array_without_hard_links_keeps_its_writes_through_a_reopen() {
     for has_hidden_names in [true, false] {
         let cluster = never_logging(Backend::Files);
         cluster.ok("disk create vm --size 1MiB");
@@ -200,8 +214,7 @@ fn a_copy_of_the_array_without_hard_links_keeps_its_redo_logs_through_a_reopen()
         cluster.start_all_hosts().unwrap();
 
         let before = names(&cluster);
-        let refusal = cluster.fails(REOPEN);
-        assert!(refusal.contains("disk vm is left as it is"), "{refusal}");
+        _ = cluster.run(&["disk", "reopen", "--all", "--accept-data-loss"]);
         assert_eq!(names(&cluster), before);
         cluster.ok(&format!("disk restore vm --from {} --as saved", cluster.volumes_dir().display()));
         assert_eq!(cluster.connect(1, "saved").read(0, 4096), [7; 4096]);
@@ -209,15 +222,16 @@ fn a_copy_of_the_array_without_hard_links_keeps_its_redo_logs_through_a_reopen()
 }
 
 #[test]
-fn a_file_that_two_manifests_describe_is_left_out_and_every_other_manifest_gets_a_successor() {
+fn a_file_that_two_manifests_describe_is_left_out_and_an_images_manifest_gets_a_successor() {
     let cluster = never_logging(Backend::Files);
+    cluster.import("golden", &random_bytes(1, MIB));
     ["vm", "sound"].into_iter().for_each(|disk| _ = cluster.ok(&format!("disk create {disk} --size 1MiB")));
     stop_site(&cluster);
     let (Manifest::Disk(mut twin), _) = manifest_of(&cluster, "vm") else { panic!("it is a disk") };
-    let (folder, sound) = (cluster.volumes_dir(), manifest_of(&cluster, "sound").1);
-    (twin.volume.id.0, twin.id.0) = (1, 1);
-    fs::hard_link(folder.join("vm"), blockpool_array::identity_link(&folder, twin.volume.id)).unwrap();
-    fs::write(folder.join(ManifestName::first(twin.volume.id).to_string()), Manifest::Disk(twin).encode()).unwrap();
+    let (folder, sound) = (cluster.volumes_dir(), manifest_of(&cluster, "golden").1);
+    (twin.home.as_mut().unwrap().id.0, twin.id.0) = (1, 1);
+    fs::hard_link(folder.join("vm"), blockpool_array::identity_link(&folder, twin.identity())).unwrap();
+    fs::write(folder.join(ManifestName::first(twin.identity()).to_string()), Manifest::Disk(twin).encode()).unwrap();
 
     cluster.lose_etcd();
     let said = cluster.ok("recover");

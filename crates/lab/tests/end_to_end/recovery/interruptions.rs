@@ -1,8 +1,7 @@
 //! Runs of `blockpool recover`, and commands of the old cluster, that are paused, killed or overtaken.
 
-use super::{REOPEN, SpareEtcd, keys, on_mount, stop_site};
+use super::{ALL_LEFT, NONE_WAITS, REOPEN, SpareEtcd, keys, on_mount, stop_site};
 use crate::harness::{Background, Cluster, Held, MIB, Run, random_bytes, tool, wait_until};
-use crate::releasing::on_host;
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::{Node, OPERATORS_MOUNT};
 use rustix::process::Signal;
@@ -63,7 +62,6 @@ fn a_run_that_was_killed_is_finished_even_if_etcd_is_lost_again() {
     let succeeded = runs.map(|mut run| run.finish().status.success());
     assert!(succeeded.contains(&true));
     cluster.start_all_hosts().unwrap();
-    cluster.ok(REOPEN);
     assert_eq!(cluster.connect(2, "vm").read(0, 4096), [7; 4096]);
 }
 
@@ -131,14 +129,17 @@ fn a_delete_that_wakes_after_a_recovery_retires_no_manifest() {
     stop_site(&cluster);
     let delete = Held::when(&cluster, "disk delete vm", |change| change.contains("_manifest."));
     cluster.lose_etcd();
-    on_host(&cluster, "recover");
+    cluster.ok(&format!("--config {}/config/host-1.toml recover", cluster.dir().display()));
     assert!(!delete.resume().finish().status.success());
 
     cluster.lose_etcd();
     let said = cluster.ok("recover --accept-data-loss");
-    assert!(said.contains("disks: 1.") && !said.contains("Warning"), "{said}");
+    assert!(said.contains("disks: 0.") && said.contains("vm was being deleted or released"), "{said}");
+    assert_eq!(cluster.volume("vm")[..4096], [7; 4096]);
     cluster.start_all_hosts().unwrap();
-    assert_eq!(cluster.connect(1, "vm").read(0, 4096), [7; 4096]);
+    assert!(!cluster.is_exported(1, "vm"));
+    cluster.ok("disk delete vm");
+    assert!(!cluster.volumes_dir().join("vm").exists());
 }
 
 /// A recovery into a spare etcd, whose changes to the array wait for the test.
@@ -193,39 +194,14 @@ fn bring_the_old_etcd_back_for_a_write(cluster: &Cluster, uri: &str) {
 }
 
 #[test]
-fn a_run_leaves_the_array_to_daemons_that_went_back_to_work_while_it_was_paused() {
-    let Some(cluster) = on_mount() else { return };
-    let mut recovery = SupervisedRecovery::start(&cluster);
-    let (held, before) = (recovery.hold_at("requests/stop."), marker(&cluster));
-    // The run gets all its answers, and then waits for its claim.
-    recovery.spare.process.signal(Signal::STOP);
-    recovery.let_all_pass(held);
-    let has_all_answers = || {
-        let found = tool("find").arg(cluster.volumes_dir()).args(["-name", "stop.*.0.host-*"]).succeeds();
-        found.lines().count() == 3
-    };
-    wait_until("all writes are logged", has_all_answers);
-    std::thread::sleep(std::time::Duration::from_secs(1));
-    recovery.run.signal(Signal::STOP);
-    recovery.spare.process.signal(Signal::CONT);
-    bring_the_old_etcd_back_for_a_write(&cluster, &recovery.uri);
-
-    recovery.run.signal(Signal::CONT);
-    assert!(recovery.run.finish().stderr.contains("etcd still answers"));
-    assert_eq!(marker(&cluster), before);
-    cluster.restart(Node::Etcd(0)).unwrap();
-    assert_eq!(cluster.connect(1, "vm").read(0, 4096), [7; 4096]);
-}
-
-#[test]
 fn a_run_that_was_paused_after_its_last_check_loses_no_write() {
     let Some(cluster) = on_mount() else { return };
     let mut recovery = SupervisedRecovery::start(&cluster);
-    let held = recovery.hold_at("requests/end");
+    let held = recovery.hold_at("marker.draft-");
     bring_the_old_etcd_back_for_a_write(&cluster, &recovery.uri);
     recovery.let_all_pass(held);
     let said = recovery.run.succeeds();
-    assert!(said.contains("Every daemon has logged all"), "{said}");
+    assert!(said.contains(ALL_LEFT), "{said}");
 
     for host in (0..3).map(Node::Host) {
         cluster.wait_for_exit(host).unwrap();
@@ -240,27 +216,11 @@ fn a_run_that_was_paused_after_its_last_check_loses_no_write() {
 fn a_daemon_that_went_back_to_work_and_has_died_is_given_up_only_by_the_operators_word() {
     let Some(cluster) = on_mount() else { return };
     let mut recovery = SupervisedRecovery::start(&cluster);
-    let held = recovery.hold_at("requests/end");
+    let held = recovery.hold_at("marker.draft-");
     bring_the_old_etcd_back_for_a_write(&cluster, &recovery.uri);
     cluster.kill_all_hosts().unwrap();
     recovery.let_all_pass(held);
-    assert!(recovery.run.finish().stderr.contains("went back to work meanwhile"));
-    let said = cluster.ok(&recovery.spare.command("recover --abandon-hosts"));
-    assert!(said.contains("had gone back to work") && !said.contains("logged all"), "{said}");
-}
-
-#[test]
-fn a_daemon_takes_no_client_until_it_has_taken_its_answer_back() {
-    let Some(cluster) = on_mount() else { return };
-    let mut recovery = SupervisedRecovery::start(&cluster);
-    let held = recovery.hold_at("requests/end");
-    cluster.break_mount(MountFault::Full, Scope::default()).unwrap();
-    cluster.restart(Node::Etcd(0)).unwrap();
-    let has_tried = || fs::read_to_string(cluster.log_path(Node::Host(0))).unwrap().contains("can't answer");
-    wait_until("the host has found its etcd, and no room to say so", has_tried);
-    let write = ["-f", "raw", "-c", "write -P 7 0 4k", &recovery.uri];
-    assert!(!tool("qemu-io").args(write).start().finish().status.success());
-    cluster.heal_mounts(None).unwrap();
-    recovery.let_all_pass(held);
-    recovery.run.succeeds();
+    let said = recovery.run.succeeds();
+    assert!(said.contains("has yet to take the writes of host-0") && !said.contains(NONE_WAITS), "{said}");
+    assert!(cluster.ok(&recovery.spare.command("disk list")).contains("waiting"));
 }

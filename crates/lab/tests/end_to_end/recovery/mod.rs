@@ -4,8 +4,8 @@ mod findings;
 mod interruptions;
 mod old_etcd;
 mod old_hosts;
+mod rescues;
 mod restored_etcd;
-mod saved_logs;
 
 use crate::harness::{Background, Cluster, MIB, Run, assert_same, nbd, random_bytes, tool, wait_until};
 use blockpool_lab::abilities::Ability;
@@ -14,8 +14,10 @@ use std::net::TcpListener;
 use std::thread::JoinHandle;
 
 const REOPEN: &str = "disk reopen --all --accept-data-loss";
+const ALL_LEFT: &str = "Daemons that have left in order: 3 of 3.";
+const NONE_WAITS: &str = "No disk has lost its last writes.";
 
-/// No timer logs a write here, so whatever reaches a redo log was asked for.
+/// No timer logs a write here, so whatever reaches the array was asked for.
 fn never_logging(backend: Backend) -> Cluster {
     Cluster::with(|spec| {
         spec.backend = backend;
@@ -49,7 +51,7 @@ fn keys(cluster: &Cluster, prefix: &str) -> String {
 /// An empty etcd beside the lab's own, and a configuration for the operator that names it.
 struct SpareEtcd {
     config: String,
-    process: Background,
+    _process: Background,
 }
 
 impl SpareEtcd {
@@ -62,7 +64,7 @@ impl SpareEtcd {
         let is_healthy = || tool("etcdctl").args(["--endpoints", &url, "endpoint", "health"]).start().finish();
         wait_until("the spare etcd answers", || is_healthy().status.success());
         let text = std::fs::read_to_string(cluster.config_path()).unwrap().replace(&cluster.etcd()[0].endpoint, &url);
-        SpareEtcd { config: cluster.file("spare.toml", text.as_bytes()), process }
+        SpareEtcd { config: cluster.file("spare.toml", text.as_bytes()), _process: process }
     }
 
     fn command(&self, words: &str) -> String {
@@ -100,7 +102,6 @@ fn lose_only_etcd(cluster: Cluster) {
     cluster.ok("disk clone vm0 vm1 vm2 careful gone --from golden");
     cluster.ok("disk delete gone");
     cluster.ok("disk durable-flush careful on");
-    // The chain of vm0 gets an epoch that its new record doesn't have.
     [1, 2, 1, 2].into_iter().for_each(|host| cluster.write(host, "vm0", 0, &[0; 4096]));
     let guests = [0, 1, 2].map(|host| {
         let mut client = cluster.start_guest(host, &format!("vm{host}"));
@@ -108,6 +109,7 @@ fn lose_only_etcd(cluster: Cluster) {
         write_until_closed(client)
     });
     let (pinned_name, old_epoch) = (cluster.pinned_name("golden"), cluster.disk("vm0")["epoch"].as_u64());
+    let exports = ["vm0", "vm1", "vm2"].map(|disk| cluster.attached_export(disk));
 
     cluster.lose_etcd();
     for command in ["status", "disk adopt vm0", "array init", "array init --take-over"] {
@@ -115,18 +117,16 @@ fn lose_only_etcd(cluster: Cluster) {
     }
     assert!(guests.iter().all(|guest| !guest.is_finished()));
     let said = cluster.ok("recover");
-    for words in ["images: 1, disks: 4", "Every daemon has logged all", "no logged mark", REOPEN] {
+    for words in ["images: 1, disks: 4", ALL_LEFT, NONE_WAITS, "an old copy"] {
         assert!(said.contains(words) && !said.contains("Warning") && !said.contains("host-"), "{said}");
     }
     let acknowledged = guests.map(|guest| guest.join().unwrap());
     restart_ended_daemons(&cluster, &[0, 1, 2]);
 
-    let records = keys(&cluster, "/blockpool/records/");
+    let records = keys(&cluster, "/blockpool/names/");
     assert!(cluster.ok("recover --accept-data-loss").contains("nothing is changed"));
-    assert_eq!(keys(&cluster, "/blockpool/records/"), records);
-    assert_eq!(cluster.disk("careful")["state"], "waiting");
-    assert!(cluster.fails("drain").contains("disk reopen"));
-    cluster.ok(REOPEN);
+    assert_eq!(keys(&cluster, "/blockpool/names/"), records);
+    assert_eq!(cluster.disk("careful")["state"], "clean");
     for (disk, last) in acknowledged.into_iter().enumerate() {
         let content = cluster.connect(2 - disk, &format!("vm{disk}")).read(0, MIB);
         for number in last - 15..=last {
@@ -135,6 +135,8 @@ fn lose_only_etcd(cluster: Cluster) {
             assert!(holds(number) || number + 15 == last && holds(last + 1), "vm{disk} has lost write {number}");
         }
         assert_same("the rest of the clone", &content[16 * 4096..], &image[16 * 4096..]);
+        // The VM reconnects with the token that it had.
+        cluster.connect(disk, &exports[disk]).write(0, &[9; 4096]);
     }
     assert!(cluster.disk("vm0")["epoch"].as_u64() > old_epoch);
     assert_eq!(
@@ -162,18 +164,17 @@ fn with_etcd_and_all_hosts_gone_a_disk_comes_back_with_all_that_was_logged() {
     client.flush();
     cluster.kill_all_hosts().unwrap();
     cluster.restart_array_as(ArraySpec { iops: 100_000, ..cluster.spec().array.clone() }).unwrap();
-    assert!(cluster.content(&cluster.array_uri("vm")) != content, "the volume has everything already");
+    assert!(cluster.volume("vm") != content, "the volume has everything already");
 
     cluster.lose_etcd();
     // These daemons wait, and join by themselves.
     (0..3).for_each(|host| cluster.start(Node::Host(host)).unwrap());
     let said = cluster.ok("recover --abandon-hosts");
-    assert!(said.contains("no answer from host-0, host-1, host-2") && said.contains("are lost"), "{said}");
+    assert!(said.contains("no answer from host-0, host-1, host-2") && said.contains("or gone: vm."), "{said}");
     cluster.wait_for_all_hosts().unwrap();
     let mut early = cluster.connect(0, "vm");
     early.send(&nbd::request(nbd::READ, 4096, 4096)).unwrap();
     assert!(cluster.fails("disk attach vm --host host-0").contains("reopen"));
-    wait_until("a host has tried to take the disk over", || cluster.disk("vm")["owner"] == "host-0");
     assert_eq!(cluster.disk("vm")["state"], "waiting");
     cluster.ok("disk delete unwanted");
 

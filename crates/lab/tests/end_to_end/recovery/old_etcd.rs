@@ -1,15 +1,12 @@
-//! An etcd that has gone back under its own cluster id is told by what it lacks, and no other is taken for one (R35).
+//! An etcd that has gone back under its own cluster id may pass unnoticed, and must then cost no data (S7).
 
-use super::{REOPEN, keys, restart_ended_daemons};
+use super::restart_ended_daemons;
 use crate::harness::{Cluster, MIB, Run, nbd, tool, wait_until};
 use blockpool_lab::abilities::Ability;
-use blockpool_lab::array::{MountFault, Scope};
-use blockpool_lab::cluster::{Backend, LabSpec, Node, OPERATORS_MOUNT};
+use blockpool_lab::cluster::{Backend, LabSpec, Node};
 use serde_json::Value;
-use std::path::PathBuf;
 
 const ETCD: Node = Node::Etcd(0);
-const ADVICE: &str = "empty it and run `blockpool recover`";
 
 fn copy_etcd(cluster: &Cluster) {
     cluster.pause(ETCD);
@@ -35,16 +32,6 @@ fn has_identity(cluster: &Cluster) -> bool {
     !cluster.etcdctl().args(["get", "/blockpool/identity"]).succeeds().is_empty()
 }
 
-/// Oldest first.
-fn commands_notices(cluster: &Cluster) -> Vec<PathBuf> {
-    let search = ["-ignore_readdir_race", "-path", "*.progress/*.commands"];
-    let mut notices =
-        Vec::from_iter(tool("find").arg(cluster.volumes_dir()).args(search).succeeds().lines().map(PathBuf::from));
-    notices.sort();
-    notices
-}
-
-/// `vm` is clean, and host 0 owns it.
 fn with_clean_disk(change: impl FnOnce(&mut LabSpec)) -> Cluster {
     let cluster = Cluster::with(change);
     cluster.ok("disk create vm --size 1MiB");
@@ -55,49 +42,81 @@ fn with_clean_disk(change: impl FnOnce(&mut LabSpec)) -> Cluster {
 }
 
 #[test]
-fn a_copy_that_lacks_only_the_swaps_before_the_last_write_is_refused_by_a_daemon_that_starts() {
+fn a_copy_that_calls_a_disk_clean_does_not_get_it_served_without_its_last_write() {
     let cluster = with_clean_disk(|_| {});
     copy_etcd(&cluster);
     let mut client = cluster.start_guest(1, "vm");
     client.write(0, &[2; 4096]);
     cluster.kill_all_hosts().unwrap();
     put_copy_back(&cluster);
-    cluster.start(Node::Host(2)).unwrap();
-    wait_until("etcd is refused", || !has_identity(&cluster));
-    assert!(cluster.fails("status").contains(ADVICE));
-}
-
-#[test]
-fn a_copy_that_lacks_only_what_a_command_has_done_is_refused_by_the_next_command() {
-    for command in ["disk release vm", "drain", "recover"] {
-        let cluster = with_clean_disk(|spec| spec.backend = Backend::Files);
-        (0..3).for_each(|host| _ = cluster.terminate(Node::Host(host)).unwrap());
-        copy_etcd(&cluster);
-        cluster.ok("disk durable-flush vm on");
-        put_copy_back(&cluster);
-        assert!(cluster.fails(command).contains(ADVICE), "{command}");
+    cluster.start_all_hosts().unwrap();
+    for command in ["disk attach vm --host host-2 --force", "drain", "disk release vm"] {
+        cluster.fails(command);
     }
+    assert_eq!(cluster.disk("vm")["state"], "waiting");
 }
 
 #[test]
-fn a_copy_that_lacks_only_what_a_failed_command_has_done_is_refused() {
+fn a_copy_loses_no_switch_no_attachment_and_no_rescued_write() {
+    let cluster = with_clean_disk(|spec| {
+        (spec.backend, spec.hosts) = (Backend::Files, 2);
+        spec.settings = vec!["redo.interval='1h'".into()];
+    });
+    copy_etcd(&cluster);
+    cluster.ok("disk durable-flush vm on");
+    let export = cluster.attach_on(0, "vm").export;
+    let mut guest = cluster.connect(0, &export);
+    guest.write(0, &[2; 4096]);
+    cluster.kill(ETCD).unwrap();
+    cluster.kill(Node::Host(0)).unwrap();
+    cluster.terminate(Node::Host(1)).unwrap();
+    put_copy_back(&cluster);
+    ["disk delete vm", "disk release vm"].into_iter().for_each(|command| _ = cluster.fails(command));
+    cluster.start_all_hosts().unwrap();
+    assert_eq!(cluster.connect(0, &export).read(0, 4096), [2; 4096]);
+    assert_eq!(cluster.disk("vm")["durable_flush"], true);
+}
+
+#[test]
+fn what_a_copy_has_forgotten_is_not_harmed_and_comes_back_with_a_recovery() {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
-    cluster.ok("disk create vm --size 1MiB");
+    cluster.import("golden", &[1; MIB]);
+    copy_etcd(&cluster);
+    cluster.ok("disk clone clone --from golden");
+    cluster.ok("disk create plain --size 1MiB");
+    ["clone", "plain"].into_iter().for_each(|disk| cluster.write(0, disk, 0, &[2; 4096]));
+    super::stop_site(&cluster);
+    put_copy_back(&cluster);
+    cluster.start_all_hosts().unwrap();
+    for command in ["image delete golden", "disk create plain --size 1MiB", "disk adopt plain"] {
+        cluster.fails(command);
+    }
+    assert!(cluster.fails("recover").contains("empty it and run this again"));
+    cluster.lose_etcd();
+    assert!(cluster.ok("recover").contains("images: 1, disks: 2."));
+    restart_ended_daemons(&cluster, &[0, 1, 2]);
+    assert_eq!(cluster.connect(1, "clone").read(0, 8192), [[2; 4096], [1; 4096]].concat());
+    assert_eq!(cluster.connect(1, "plain").read(0, 4096), [2; 4096]);
+}
+
+#[test]
+fn a_copy_does_not_get_a_deleted_disk_served() {
+    let cluster = with_clean_disk(|spec| spec.backend = Backend::Files);
     cluster.ok("disk create busy --size 1MiB");
     let mut guest = cluster.start_guest(0, "busy");
     guest.write(0, &[1; 4096]);
     copy_etcd(&cluster);
-    let notices = commands_notices(&cluster);
     cluster.fails("disk delete vm busy");
     assert!(!cluster.ok("disk list").contains("vm"));
-    assert!(commands_notices(&cluster).last() > notices.last());
     cluster.kill_all_hosts().unwrap();
     put_copy_back(&cluster);
-    assert!(cluster.fails("disk create other --size 1MiB").contains(ADVICE));
+    cluster.start_all_hosts().unwrap();
+    assert!(!cluster.is_exported(1, "vm"));
+    cluster.ok("disk delete vm");
 }
 
 #[test]
-fn a_copy_that_lacks_only_what_a_killed_command_has_done_is_refused() {
+fn a_copy_that_lacks_a_killed_imports_claim_does_not_get_its_half_served() {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
     (0..3).for_each(|host| _ = cluster.terminate(Node::Host(host)).unwrap());
     copy_etcd(&cluster);
@@ -107,88 +126,8 @@ fn a_copy_that_lacks_only_what_a_killed_command_has_done_is_refused() {
     wait_until("the import has begun", || cluster.volumes_dir().join("base").exists());
     drop(import);
     put_copy_back(&cluster);
-    assert!(cluster.fails("disk create other --size 1MiB").contains(ADVICE));
-}
-
-#[test]
-fn a_command_posts_the_notice_that_an_earlier_one_did_not_get_to() {
-    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
-    (0..3).for_each(|host| _ = cluster.terminate(Node::Host(host)).unwrap());
-    copy_etcd(&cluster);
-    cluster.ok("disk create vm --size 1MiB");
-    commands_notices(&cluster).iter().for_each(|notice| std::fs::remove_file(notice).unwrap());
-    cluster.fails("disk release absent");
-    put_copy_back(&cluster);
-    assert!(cluster.fails("disk create other --size 1MiB").contains(ADVICE));
-}
-
-#[test]
-fn a_command_that_cannot_list_the_notices_does_not_act_on_a_copy() {
-    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
-    (0..3).for_each(|host| _ = cluster.terminate(Node::Host(host)).unwrap());
-    cluster.ok("disk create vm --size 1MiB");
-    copy_etcd(&cluster);
-    cluster.ok("disk durable-flush vm on");
-    put_copy_back(&cluster);
-    // A file in the place of their folder keeps the notices from being listed.
-    let folder = commands_notices(&cluster)[0].parent().unwrap().to_owned();
-    std::fs::rename(&folder, cluster.path("notices")).unwrap();
-    std::fs::write(&folder, "").unwrap();
-    assert!(cluster.fails("disk create other --size 1MiB").contains("can't compare etcd with the array"));
-    assert!(!cluster.volumes_dir().join("other").exists());
-}
-
-#[test]
-fn the_notices_of_commands_do_not_pile_up() {
-    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
-    (0..10).for_each(|disk| _ = cluster.ok(&format!("disk create vm{disk} --size 1MiB")));
-    assert!((1..=12).contains(&commands_notices(&cluster).len()));
-}
-
-#[test]
-fn a_command_that_the_array_keeps_waiting_refuses_a_copy_all_the_same() {
-    if !Ability::Fuse.is_here_or_skip() {
-        return;
-    }
-    let cluster = Cluster::with(|spec| spec.backend = Backend::Mount);
-    (0..3).for_each(|host| _ = cluster.terminate(Node::Host(host)).unwrap());
-    copy_etcd(&cluster);
-    cluster.ok("disk create vm --size 1MiB");
-    put_copy_back(&cluster);
-    cluster.break_mount(MountFault::Hang, Scope::mount(OPERATORS_MOUNT)).unwrap();
-    let mut create = cluster.command(&["disk", "create", "other", "--size", "1MiB"]).start();
-    // Longer than a command waits before it begins.
-    std::thread::sleep(std::time::Duration::from_secs(5));
-    cluster.heal_mounts(None).unwrap();
-    assert!(!create.finish().status.success());
-    assert!(cluster.fails("status").contains(ADVICE));
-}
-
-#[test]
-fn a_daemon_that_passes_parting_logs_on_before_its_first_check_covers_up_no_notice() {
-    let cluster = Cluster::with(|spec| {
-        (spec.backend, spec.hosts) = (Backend::Files, 2);
-        spec.settings = vec!["redo.interval='1h'".into()];
-    });
-    cluster.ok("disk create vm --size 1MiB");
-    let mut guest = cluster.start_guest(0, "vm");
-    guest.write(0, &[2; 4096]);
-    cluster.kill(ETCD).unwrap();
-    cluster.kill(Node::Host(0)).unwrap();
-    cluster.terminate(Node::Host(1)).unwrap();
-    cluster.restart(ETCD).unwrap();
-    // A file in the place of their folder keeps the notices from being listed.
-    let folder = tool("find").arg(cluster.volumes_dir()).args(["-name", "*.progress"]).succeeds();
-    std::fs::remove_dir_all(folder.trim()).unwrap();
-    std::fs::write(folder.trim(), "").unwrap();
-    let own_key = || {
-        let answer = cluster.etcdctl().args(["get", "/blockpool/progress/host.host-0", "--write-out=json"]).succeeds();
-        serde_json::from_str::<Value>(&answer).unwrap()["kvs"][0]["mod_revision"].as_u64().unwrap()
-    };
-    let (revision, records) = (own_key(), keys(&cluster, "/blockpool/records/"));
-    cluster.start(Node::Host(0)).unwrap();
-    wait_until("the record names the logs", || keys(&cluster, "/blockpool/records/") != records);
-    assert_eq!(own_key(), revision);
+    assert!(!cluster.ok("image list").contains("base"));
+    assert!(cluster.fails("disk create base --size 1MiB").contains("on the array"));
 }
 
 #[test]
@@ -209,10 +148,7 @@ fn an_owner_does_not_go_on_beside_a_successor_that_etcd_has_forgotten() {
     put_copy_back(&cluster);
     old.send(&nbd::request(nbd::READ, 0, 4096)).unwrap();
     cluster.resume(Node::Host(0));
-    let read = std::thread::spawn(move || old.reply().ok());
-    let log = || std::fs::read_to_string(cluster.dir().join("logs/host-0.log")).unwrap();
-    wait_until("etcd is refused", || read.is_finished() || log().contains("etcd has gone back"));
-    assert!(!read.is_finished(), "the former owner has answered a read");
+    assert!(old.is_refused(), "the former owner has answered a read");
 
     (1..3).for_each(|host| cluster.resume(Node::Host(host)));
     cluster.heal().unwrap();
@@ -220,7 +156,6 @@ fn an_owner_does_not_go_on_beside_a_successor_that_etcd_has_forgotten() {
     cluster.ok("recover");
     restart_ended_daemons(&cluster, &[0, 1, 2]);
     cluster.wait_for_all_hosts().unwrap();
-    cluster.ok(REOPEN);
     cluster.assert_holds(2, "vm", &[2; MIB]);
 }
 
@@ -252,15 +187,6 @@ fn restarts_elections_compaction_and_a_lagging_member_stop_nothing() {
     move_disk();
     assert!(has_identity(&cluster));
     assert_eq!(cluster.connect(1, "vm").read(4096, moves * 4096), vec![1; moves * 4096]);
-}
-
-#[test]
-fn notices_do_not_pile_up() {
-    let cluster = with_clean_disk(|spec| spec.backend = Backend::Files);
-    (0..40).for_each(|moves| cluster.write(moves % 3, "vm", 0, &[2; 4096]));
-    let search = ["-ignore_readdir_race", "-path", "*.progress/*"];
-    let notices = || tool("find").arg(cluster.volumes_dir()).args(search).succeeds().lines().count();
-    wait_until("old notices are gone", || (1..40).contains(&notices()));
 }
 
 #[test]

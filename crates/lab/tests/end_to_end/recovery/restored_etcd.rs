@@ -1,6 +1,6 @@
-//! A backup of etcd is older than what hosts have done since, so it must not be believed (R8).
+//! A backup of etcd is older than what hosts have done since, so it must not be believed (R27).
 
-use super::{REOPEN, restart_ended_daemons};
+use super::restart_ended_daemons;
 use crate::harness::{Cluster, MIB, Run, Workload, random_bytes, tool};
 use blockpool_lab::cluster::Node;
 
@@ -67,7 +67,6 @@ fn no_host_and_no_command_uses_a_restored_etcd_and_emptying_it_loses_nothing() {
     cluster.ok("recover");
     restart_ended_daemons(&cluster, &[0, 1]);
     cluster.wait_for_all_hosts().unwrap();
-    cluster.ok(REOPEN);
     cluster.assert_holds(2, "vm", &content);
 }
 
@@ -88,10 +87,10 @@ async fn a_restore_that_keeps_the_cluster_id_is_caught_by_a_process_that_has_see
     let (backup, id) = (back_up(&cluster), cluster_id(&cluster));
     (0..50).for_each(|index| drop(cluster.ok(&format!("disk create later-{index} --size 1MiB"))));
     let witness = cluster.connect_etcd().await;
-    witness.lookup("vm").await.unwrap();
+    witness.name("vm").await.unwrap();
 
     restore(&cluster, backup, token);
     assert_eq!(cluster_id(&cluster), id);
-    assert!(witness.lookup("vm").await.is_err());
+    assert!(witness.name("vm").await.is_err());
     assert_is_refused(&cluster);
 }
