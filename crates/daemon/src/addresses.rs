@@ -7,11 +7,23 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// A host seldom changes its address, so a silent etcd doesn't hold up a dial to the one that it had.
+const ASK_WITHIN: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Addresses {
     etcd: Etcd,
-    known: Arc<Mutex<BTreeMap<Incarnation, SocketAddr>>>,
+    known: Arc<Mutex<Known>>,
+}
+
+#[derive(Default)]
+struct Known {
+    runs: BTreeMap<Incarnation, SocketAddr>,
+    /// Of each host's run that was heard of last.
+    hosts: BTreeMap<HostId, SocketAddr>,
 }
 
 impl Addresses {
@@ -20,31 +32,26 @@ impl Addresses {
     }
 
     pub fn learn(&self, id: Incarnation, address: SocketAddr) {
-        self.known().insert(id, address);
+        let mut known = self.known();
+        known.runs.insert(id, address);
+        known.hosts.insert(id.host, address);
     }
 
     /// For an incarnation that was never seen, the best guess. The hello shows whether it was right.
     pub async fn find(&self, id: Incarnation) -> io::Result<SocketAddr> {
-        if let Some(address) = self.first_since(id) {
-            return Ok(address);
+        if let Some(address) = self.known().runs.get(&id) {
+            return Ok(*address);
         }
-        if let Ok(Some(entry)) = self.etcd.host(id.host).await {
-            self.learn(entry.id, entry.address);
+        let patience = if self.known().hosts.contains_key(&id.host) { ASK_WITHIN } else { Duration::MAX };
+        if let Ok(Ok(Some(entry))) = timeout(patience, self.etcd.host(id.host)).await {
+            entry.predecessors().chain([entry.clone()]).for_each(|entry| self.learn(entry.id, entry.address));
         }
+        let known = self.known();
         let unknown = || io::Error::new(io::ErrorKind::NotFound, "its address is not known");
-        self.first_since(id).or_else(|| self.latest(id.host)).ok_or_else(unknown)
+        known.runs.get(&id).or(known.hosts.get(&id.host)).copied().ok_or_else(unknown)
     }
 
-    fn first_since(&self, id: Incarnation) -> Option<SocketAddr> {
-        self.known().range(id..=Incarnation { run: u32::MAX, ..id }).next().map(|(_, address)| *address)
-    }
-
-    fn latest(&self, host: HostId) -> Option<SocketAddr> {
-        let runs = Incarnation { host, run: 0 }..=Incarnation { host, run: u32::MAX };
-        self.known().range(runs).next_back().map(|(_, address)| *address)
-    }
-
-    fn known(&self) -> MutexGuard<'_, BTreeMap<Incarnation, SocketAddr>> {
+    fn known(&self) -> MutexGuard<'_, Known> {
         self.known.lock().expect("nothing panics under this lock")
     }
 }

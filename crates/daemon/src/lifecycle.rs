@@ -69,8 +69,8 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     let me = until_etcd_answers(register).await?;
     let Whereabouts { address, is_forwarded, .. } = whereabouts;
     let daemon = Daemon { name: host.name.clone(), run: me.run, address, is_forwarded };
-    let presence = Presence::begin(array.clone(), cluster, etcd.clone(), daemon).await;
     let membership = join(&etcd, me, host).await?;
+    let presence = Presence::begin(array.clone(), cluster, etcd.clone(), daemon, membership.members()).await;
 
     let (mailbox, addresses, evacuation) = (Mailbox::new()?, Addresses::new(etcd.clone()), Arc::<Notify>::default());
     tokio::spawn(follow_members(membership.members(), addresses.clone(), mailbox.clone()));

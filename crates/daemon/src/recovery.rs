@@ -3,9 +3,10 @@
 
 use blockpool_array::notices::{Answer, Call, Daemon, LOOK_EVERY, Notices};
 use blockpool_array::{Array, Error};
-use blockpool_block::ClusterId;
-use blockpool_cluster::etcd::{Etcd, host_id};
-use std::collections::HashSet;
+use blockpool_block::{ClusterId, Incarnation};
+use blockpool_cluster::etcd::{Etcd, Roster, host_id};
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -31,6 +32,13 @@ struct Signer {
     me: Daemon,
 }
 
+type Sightings = HashMap<Incarnation, Sighting>;
+
+enum Sighting {
+    Missed,
+    SignedIn,
+}
+
 struct Listener {
     signer: Signer,
     array: Array,
@@ -42,13 +50,19 @@ struct Listener {
 
 impl Presence {
     /// Call before serving any client, so that `recover` knows of this host.
-    pub async fn begin(array: Array, cluster: ClusterId, etcd: Etcd, me: Daemon) -> Presence {
+    pub async fn begin(
+        array: Array,
+        cluster: ClusterId,
+        etcd: Etcd,
+        me: Daemon,
+        members: watch::Receiver<Arc<Roster>>,
+    ) -> Presence {
         let signer = Signer { notices: Notices::new(array.clone(), cluster), me };
         let has_arrived = matches!(timeout(SIGN_WITHIN, signer.arrive()).await, Ok(Ok(())));
         let ((ends, has_ended), mut tasks) = (watch::channel(false), JoinSet::new());
         let (answered, quick_looks) = Default::default();
         tasks.spawn(Listener { signer: signer.clone(), array, etcd, answered, quick_looks, has_ended: ends }.run());
-        tasks.spawn(signer.clone().stay(has_arrived));
+        tasks.spawn(signer.clone().stay(has_arrived, members));
         Presence { signer, has_ended, tasks }
     }
 
@@ -61,27 +75,53 @@ impl Presence {
     pub async fn end(mut self) {
         self.tasks.shutdown().await;
         let Signer { notices, me } = &self.signer;
-        _ = timeout(SIGN_WITHIN, notices.sign_out_if(|daemon| daemon == me)).await;
+        _ = timeout(SIGN_WITHIN, notices.sign_out_if(|it| (&it.name, it.run) == (&me.name, me.run))).await;
     }
 }
 
 impl Signer {
-    /// A daemon that has this one's name and address has ended (see `name`).
     async fn arrive(&self) -> Result<(), Error> {
         let Signer { notices, me } = self;
-        let is_predecessor = |it: &Daemon| (&it.name, it.address) == (&me.name, me.address) && it != me;
-        let keep_number = notices.keep_host_number(host_id(&me.name), &me.name);
-        tokio::try_join!(notices.sign_in(me), keep_number, notices.sign_out_if(is_predecessor)).map(drop)
+        tokio::try_join!(notices.sign_in(me), notices.keep_host_number(host_id(&me.name), &me.name))?;
+        notices.sign_out_if(|daemon| self.supersedes(daemon)).await
+    }
+
+    /// Any other daemon with this one's name and address has ended (see `name`).
+    fn supersedes(&self, other: &Daemon) -> bool {
+        (&other.name, other.address) == (&self.me.name, self.me.address) && *other != self.me
     }
 
     /// `blockpool forget` signs out a host that may only have been paused or cut off.
-    async fn stay(self, mut has_arrived: bool) {
+    async fn stay(self, mut has_arrived: bool, members: watch::Receiver<Arc<Roster>>) {
+        let mut others = HashMap::new();
         loop {
             sleep(LOOK_EVERY).await;
-            if !has_arrived || !self.notices.signed_in().await.is_ok_and(|daemons| daemons.contains(&self.me)) {
+            let Ok(daemons) = self.notices.signed_in().await else { continue };
+            if !has_arrived || !daemons.contains(&self.me) || daemons.iter().any(|daemon| self.supersedes(daemon)) {
                 has_arrived = self.arrive().await.is_ok();
             }
+            let roster = members.borrow().clone();
+            others = self.sign_others_in(&roster, &daemons, &others).await;
         }
+    }
+
+    /// A member that can't write to the array is a peer all the same, so the others sign it in. They do that only once,
+    /// since without etcd they would never hear that it has left. And not at the first look, when it may have just left.
+    async fn sign_others_in(&self, roster: &Roster, daemons: &[Daemon], before: &Sightings) -> Sightings {
+        let mut now = HashMap::new();
+        for live in roster.hosts.iter().filter(|live| !live.member.leaving && live.name != self.me.name) {
+            let (id, name) = (live.member.id, live.name.clone());
+            // Only that daemon knows whether it is forwarded, and this answer makes a reopen more careful (R28).
+            let daemon = Daemon { name, run: id.run, address: live.address, is_forwarded: true };
+            let is_signed_in = match before.get(&id) {
+                _ if daemons.iter().any(|it| (&it.name, it.run) == (&daemon.name, id.run)) => true,
+                Some(Sighting::SignedIn) => true,
+                Some(Sighting::Missed) => self.notices.sign_in(&daemon).await.is_ok(),
+                None => false,
+            };
+            now.insert(id, if is_signed_in { Sighting::SignedIn } else { Sighting::Missed });
+        }
+        now
     }
 }
 

@@ -2,12 +2,12 @@
 
 use super::notice;
 use super::recover::{disk_folders, take_array};
-use blockpool_config::Config;
 use anyhow::{Result, bail, ensure};
 use blockpool_array::notices::Notices;
 use blockpool_array::{Access, Adoption, Array, Error, manifests};
 use blockpool_block::{ClusterId, Volume, VolumeId};
 use blockpool_cluster::etcd::{Etcd, Succession, Vacancy};
+use blockpool_config::Config;
 
 /// Writes the marker. It never gives another cluster's images and disks to this one, which is for
 /// `blockpool recover` to do.

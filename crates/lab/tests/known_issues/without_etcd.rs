@@ -58,4 +58,5 @@ scripts! {
     idle_writer_death_waits_for_etcd, [], Fixed;
     displaced_vm_waits_for_etcd, [], Fixed;
     unknown_vm_waits_for_etcd, [], Fixed;
+    unfit_mount_is_accepted, [], Fixed;
 }

@@ -1,14 +1,10 @@
 //! What the disks' heads say once the old daemons have left. Nothing here changes a disk.
 
 use super::daemons::Roll;
-use super::inventory;
 use crate::commands::heads::Glance;
 use crate::commands::some_of;
-use anyhow::Result;
 use blockpool_array::Array;
-use blockpool_array::manifests::Manifest;
 use blockpool_block::{DiskId, DiskRecord};
-use blockpool_cluster::etcd::Etcd;
 use blockpool_disk::{Head, Tenure, Trouble};
 use futures::{StreamExt, stream};
 
@@ -116,17 +112,6 @@ async fn look(array: &Array, record: DiskRecord, roll: &Roll, folder_is_current:
     Disk { record, head: head.ok(), state }
 }
 
-/// Gives a working cluster the disks that were held back, and counts them.
-pub async fn add_luns(array: &Array, etcd: &Etcd) -> Result<usize> {
-    let mut added = 0;
-    for newest in inventory::read_manifests(array).await? {
-        if let Ok(Manifest::Disk(record)) = newest.content {
-            added += usize::from(is_lun(array, &record) && etcd.add_disk(&record).await?);
-        }
-    }
-    Ok(added)
-}
-
-fn is_lun(array: &Array, record: &DiskRecord) -> bool {
+pub fn is_lun(array: &Array, record: &DiskRecord) -> bool {
     record.home.as_ref().is_some_and(|home| array.may_lie_outside(home.id))
 }

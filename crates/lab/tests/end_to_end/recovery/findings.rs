@@ -17,7 +17,8 @@ fn manifest_of(cluster: &Cluster, name: &str) -> (Manifest, PathBuf) {
 }
 
 fn names(cluster: &Cluster) -> BTreeSet<PathBuf> {
-    let folders = [".", ".blockpool/volumes", "_blockpool-disks"].map(|folder| fs::read_dir(cluster.volumes_dir().join(folder)).unwrap());
+    let folders = [".", ".blockpool/volumes", "_blockpool-disks"]
+        .map(|folder| fs::read_dir(cluster.volumes_dir().join(folder)).unwrap());
     folders.into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
 }
 

@@ -91,7 +91,7 @@ fn what_a_copy_has_forgotten_is_not_harmed_and_comes_back_with_a_recovery() {
     for command in ["image delete golden", "disk create plain --size 1MiB", "disk adopt plain"] {
         cluster.fails(command);
     }
-    assert!(cluster.fails("recover").contains("empty it and run this again"));
+    assert!(cluster.ok("recover").contains("empty it and run this again"));
     cluster.lose_etcd();
     assert!(cluster.ok("recover").contains("images: 1, disks: 2."));
     restart_ended_daemons(&cluster, &[0, 1, 2]);
