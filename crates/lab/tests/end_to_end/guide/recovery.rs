@@ -3,7 +3,7 @@
 use super::guest::{Guest, assert_nothing_lost, desktop_image, restart_guests, start_guests};
 use super::page::Procedure;
 use super::site::{ANY, FenceAgent, HOSTS, INSTALLING, Site};
-use super::trouble::{reopen_in_vain, start_afresh, vouch_for};
+use super::trouble::{start_afresh, vouch_for};
 use super::{OPERATIONS, RECOVERY};
 
 pub fn etcd_is_lost_under_running_guests(guide: &Procedure) {
@@ -12,20 +12,11 @@ pub fn etcd_is_lost_under_running_guests(guide: &Procedure) {
     site.sh(ANY, "blockpool disk durable-flush vm2 on");
     site.run(guide.next("systemctl stop etcd"));
     site.run(guide.next("mv /var/lib/etcd"));
-    // One VM is shut down, as the page advises, and two are left running.
+    // One VM is shut down, and two are left running.
     let (_, content) = vm3.stop();
     site.run(guide.next("blockpool recover"));
     site.wait_until_serving(&HOSTS);
-    let before = [&vm1, &vm2].map(Guest::acknowledged);
-    site.run(guide.next("disk reopen"));
-    // Their tokens are lost with etcd, so they try to reconnect in vain.
-    for host in ["hv1", "hv2"] {
-        let refusal = "refusing a client: .* has no such attachment";
-        site.sh(host, &format!("until grep -q '{refusal}' /site/$HOSTNAME/blockpool.log; do sleep 0.2; done"));
-    }
-    assert_eq!([&vm1, &vm2].map(Guest::acknowledged), before);
-    let dead = [vm1.destroy(&site, "hv1"), vm2.destroy(&site, "hv2")];
-    let [vm1, vm2] = dead.each_ref().map(|dead| start_afresh(&site, "hv1", dead, dead.acknowledged));
+    [&vm1, &vm2].into_iter().for_each(Guest::goes_on);
 
     assert!(HOSTS.iter().all(|host| site.is_on(host)));
     assert_eq!(site.disk("vm2")["durable_flush"], true);
@@ -46,18 +37,18 @@ pub fn etcd_is_lost_with_one_host(guide: &Procedure) {
     let dead = vm3.died();
     site.run(usual.next("mv /var/lib/etcd"));
 
-    // The page's first try is left out here. It takes long to give up on hv3, and changes nothing.
+    // The page's first try is left out here. It would wait as long for hv3.
     _ = usual.next("blockpool recover");
     site.run(guide.next("--abandon-hosts"));
     vouch_for(&site, guide.quoted("blockpool fence"), "hv3");
     site.wait_until_serving(&HOSTS[..2]);
-    site.run(usual.next("disk reopen"));
+    site.run(guide.next("disk reopen"));
     site.run(guide.quoted("blockpool drain"));
     let [vm1, vm2] = disks.map(|(disk, content)| {
         site.assert_holds("hv1", &disk, &content);
         Guest::start(&site, "hv1", &disk, content)
     });
-    assert_nothing_lost(&site, "array", [vm1, vm2, start_afresh(&site, "hv2", &dead, dead.flushed)]);
+    assert_nothing_lost(&site, "array", [vm1, vm2, start_afresh(&site, "hv2", &dead, dead.acknowledged)]);
 }
 
 /// The new machines get the old ones' names and addresses.
@@ -73,9 +64,7 @@ pub fn only_the_array_is_left(guide: &Procedure) {
     let installing = Procedure::read(OPERATIONS, &INSTALLING);
     site.set_up_machines(&installing, FenceAgent::Configured);
     site.run(installing.next("array init").with("blockpool array init", guide.next("--abandon-hosts").script().trim()));
-    let usual = Procedure::read(RECOVERY, &["Recover"]);
-    _ = usual.next("blockpool recover");
-    reopen_in_vain(&site, usual.next("disk reopen"));
+    site.run(guide.next("disk reopen"));
     HOSTS.iter().for_each(|host| vouch_for(&site, guide.quoted("blockpool fence"), host));
     site.run(guide.quoted("blockpool drain"));
     let kept = dead.iter().zip([drained[0], drained[1], dead[2].flushed]);
@@ -86,18 +75,17 @@ pub fn only_the_array_is_left(guide: &Procedure) {
 pub fn a_disk_comes_back_without_its_manifest(guide: &Procedure) {
     let site = Site::install();
     let [vm1, vm2, vm3] = start_guests(&site);
-    let redo_log = site.disk("vm1")["redo_log"].as_str().unwrap().to_owned();
-    site.sh(ANY, &format!("rm /srv/blockpool/_manifest.{}.*", redo_log.split('.').nth(2).unwrap()));
+    let identity = site.disk("vm1")["folder"].as_str().unwrap().rsplit('/').next().unwrap().to_owned();
+    site.sh(ANY, &format!("rm /srv/blockpool/_manifest.{identity}.*"));
     let usual = Procedure::read(RECOVERY, &["Empty etcd", "Recover"]);
     site.run(usual.next("systemctl stop etcd"));
     site.run(usual.next("mv /var/lib/etcd"));
-    let disks = [vm1, vm2, vm3].map(Guest::stop);
-    assert!(site.run(usual.next("blockpool recover")).contains(&redo_log));
+    let mut disks = [vm1, vm2, vm3].map(Guest::stop);
+    assert!(site.run(usual.next("blockpool recover")).contains(&identity));
     site.wait_until_serving(&HOSTS);
-    site.run(usual.next("disk reopen"));
 
-    site.run(guide.next("--redo-log").with("REDO_LOG", &redo_log));
-    site.run(guide.next("disk release"));
-    site.assert_holds("hv2", "vm1", &disks[0].1);
+    site.run(guide.next("disk restore").with("IDENTITY", &identity));
+    disks[0].0 = "vm1-saved".into();
+    site.assert_holds("hv2", &disks[0].0, &disks[0].1);
     assert_nothing_lost(&site, "array", restart_guests(&site, disks));
 }
