@@ -19,4 +19,6 @@ where they read the image and the block map. A plain disk's volume alone must st
 | `interrupted_commands`: `disk reopen` with a damaged redo log, and of a linked clone | Damage is given up only once shown, and a second run finishes | ported | The damage is old files under a later head, for a plain disk and a layered clone |
 | `interrupted_commands`: `disk restore` and `disk release` of a linked clone | As for every command | kept | The clone is layered. The other `disk release` is now of a plain clone |
 | `interrupted_commands`: `disk adopt --volume-only` | The same | ported | The volume comes back alone, since no redo log lies beside it |
+| `interrupted_commands`: `upgrade`, `recover`, `fence` | The same | ported | A clone of 0.1.0 becomes a plain disk with no image. Attachments outlast a recovery, so the subject is detached before it is deleted. The fence comes once the host is missed, where it came once a ring was opened |
+| `interrupted_commands`: all | A clean disk is whole on the array | ported | Its export is always compared. Its volume is too, unless it is listed with `needs_upkeep`, as after `evacuate`. The count of leftovers takes in folders and heads, but not segments |
 | `scripts/time-failover` | None: it timed a failover with 100 MB to apply | deleted | `run storm-kill` and `run backlog-crash` |

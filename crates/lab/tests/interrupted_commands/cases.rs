@@ -154,7 +154,7 @@ pub const CASES: &[Case] = &[
     },
     case("disk adopt NAME", volume, Kind::Volume, Kind::DISK),
     case("disk adopt NAME --layered", volume, Kind::Volume, Kind::DISK),
-    case("upgrade NAME.json", clone_of_version_0_1_0, Kind::Volume, Kind::CLONE),
+    case("upgrade NAME.json", clone_of_version_0_1_0, Kind::Volume, Kind::DISK),
     case("image import NAME NAME.raw", raw_file, Kind::Nothing, Kind::IMAGE),
     case("image adopt NAME", volume, Kind::Volume, Kind::IMAGE),
     case("image index NAME", unindexed_image, UNINDEXED, Kind::IMAGE),
@@ -361,6 +361,7 @@ fn disk_of_dead_host(site: &Site, name: &str) -> Result<()> {
     site.run("drain")?;
     let _second = write_again(site, name)?;
     site.lab.kill(Node::Host(LAST_HOST))?;
+    wait_until("the host is missed", || Ok(state_of_last_host(site)? == "down"))?;
     wait_until("the disk is served without a fence", || {
         Ok(row(site, name)?["owner"] != Node::Host(LAST_HOST).to_string())
     })

@@ -6,7 +6,7 @@
 //!
 //! `cases` has the commands, and `trial` the ways to stop them and what must hold afterwards. A failure prints the
 //! variables with which to repeat it: `ONLY` is a part of a series' name, or several with `|` between
-//! them, and `STEP` is the number of one step.
+//! them, and `STEP` is the number of one step. `LABS` is how many series run at once.
 
 mod cases;
 mod gate;
@@ -84,6 +84,7 @@ fn a_command_that_is_stopped_at_any_step_loses_nothing_and_is_finished_by_runnin
     };
     // A series mostly waits, so there are more of them than cores.
     let labs = (std::thread::available_parallelism().map_or(1, usize::from) * 3 / 2).clamp(8, 48);
+    let labs = std::env::var("LABS").map_or(labs, |labs| labs.parse().expect("LABS should be a number"));
     std::thread::scope(|scope| (0..labs).for_each(|_| _ = scope.spawn(work)));
     let failures = failures.into_inner().unwrap();
     assert!(failures.is_empty(), "these series failed: {failures:#?}");

@@ -103,12 +103,17 @@ impl Site {
         self.lab.volumes_dir().join(name)
     }
 
-    /// What the array holds of a drained disk, past the mounts. A plain disk's home volume alone must be the same.
-    pub fn stored(&self, disk: &str) -> Result<Vec<u8>> {
+    /// What the array holds of a disk, past the mounts.
+    pub fn exported(&self, disk: &str) -> Result<Vec<u8>> {
         _ = fs::remove_file(self.path("exported.raw"));
         let export = self.output(&format!("disk export {disk} exported.raw --from {}", self.volume(".").display()))?;
         ensure!(export.status.success(), "can't export {disk}: {}", String::from_utf8_lossy(&export.stderr));
-        let content = fs::read(self.path("exported.raw"))?;
+        Ok(fs::read(self.path("exported.raw"))?)
+    }
+
+    /// The same for a drained disk. If it is plain, its home volume alone must be the same.
+    pub fn stored(&self, disk: &str) -> Result<Vec<u8>> {
+        let content = self.exported(disk)?;
         let is_plain = self.lab.disk_record(disk)?.home.is_some();
         ensure!(
             !is_plain || fs::read(self.volume(disk))? == content,

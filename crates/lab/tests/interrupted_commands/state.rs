@@ -109,6 +109,7 @@ impl Listing {
         loop {
             let kind = self.kind(site, name);
             let on_array = || match kind {
+                Kind::Disk { .. } if self.disks[name]["needs_upkeep"] == true => site.exported(name),
                 Kind::Disk { .. } => site.stored(name),
                 _ => std::fs::read(site.volume(name)).with_context(|| format!("{name} has no volume")),
             };

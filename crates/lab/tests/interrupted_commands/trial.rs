@@ -189,6 +189,7 @@ impl<'a> Bench<'a> {
             None => self.usual_growth = growth,
         }
         if self.case.reach == Reach::Recovery {
+            site.detach(&subject.name)?;
             site.run(&format!("disk delete {}", subject.name))?;
             self.finished.insert(subject.name, Kind::Nothing.holding(Vec::new()));
         }
