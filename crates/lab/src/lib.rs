@@ -9,7 +9,7 @@ mod json_file;
 pub mod results;
 pub mod scenario;
 pub mod single_requests;
-mod stored;
+pub mod stored;
 
 pub use blockpool_workload::content;
 

@@ -174,7 +174,7 @@ async fn clones_match_a_model_through_any_requests_and_restarts() {
             array.delete(&volume.name, volume.id).await.unwrap();
         }
         let left: Vec<_> = std::fs::read_dir(server.dir.path()).unwrap().map(|it| it.unwrap().file_name()).collect();
-        assert_eq!(left, [".marker"]);
+        assert_eq!(left, [".marker", ".patterns"]);
     }
 }
 

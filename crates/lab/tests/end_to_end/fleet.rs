@@ -6,6 +6,8 @@ use blockpool_lab::cluster::{Lab, Node};
 use blockpool_lab::content::BLOCK_BYTES;
 use blockpool_lab::desktops::disk_name;
 use blockpool_lab::scenario::{Report, Start};
+use blockpool_lab::stored;
+use blockpool_nbd::Client;
 use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -82,18 +84,18 @@ impl Fleet {
 
     /// Puts the image's content back under all that a desktop wrote.
     fn lose_writes(&self, desktop: u32) {
+        let (lab, name) = (self.open(0), disk_name(desktop));
+        let (record, attached) = (lab.disk_record(&name).unwrap(), lab.attach(&name, 0, &["--force"]).unwrap());
         tokio::runtime::Runtime::new().unwrap().block_on(async {
-            let array = Control::connect(self.open(0).array().unwrap().address).await.unwrap();
-            let name = disk_name(desktop);
-            let listing = self.open(0).run(&["disk", "list", "--json"]).unwrap();
-            let rows: Vec<serde_json::Value> = serde_json::from_str(&listing).unwrap();
-            let image = rows.iter().find(|row| row["name"] == name).unwrap()["image"].as_str().unwrap();
-            let (image, disk) = (array.open(image).await.unwrap(), array.open(&name).await.unwrap());
-            for (block, _) in array.written(&name).await.unwrap() {
-                let offset = block * BLOCK_BYTES as u64;
+            let array = Control::connect(lab.array().unwrap().address).await.unwrap();
+            let image = array.open(&record.origin.unwrap().volume.name).await.unwrap();
+            let disk = Client::connect(&attached.uri.parse().unwrap()).await.unwrap();
+            for (blocks, _) in stored::written(&array, record.id).await.unwrap() {
+                let offset = blocks.start * BLOCK_BYTES as u64;
                 disk.write(offset, &image.read(offset, BLOCK_BYTES as u32).await.unwrap()).await.unwrap();
             }
         });
+        lab.run(&["drain", &name]).unwrap();
     }
 }
 
