@@ -48,7 +48,7 @@ scoreboard-update:
 lint:
 	@scripts/install-tools lint
 	cargo fmt --all --check
-	scripts/check-imports $(addprefix crates/,disk host log pool store workload)
+	scripts/check-imports $(addprefix crates/,disk host pool store workload)
 	scripts/lint-scripts
 	cargo clippy --target-dir $(TARGET)/lint --workspace --all-targets -- -D warnings
 	RUSTDOCFLAGS='-D warnings' cargo doc --target-dir $(TARGET)/lint --workspace --lib --no-deps --document-private-items

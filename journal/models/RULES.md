@@ -54,6 +54,9 @@ A new position points only to new bytes, or to what the one before it needs.
 **S13. Home volume.** Only the session that the head names writes it. Name another only once none of its writes can land. Write back only versions of the counted position, none while that lists a snapshot,
 and one at a time for each block. A checkpoint points to the volume only after that write is flushed.
 
+**S14. Upkeep of a closed disk.** Whoever has renamed the head to a closed one may write checkpoints in that epoch, with the base's content. Only the base counts there, so S11 and S13 go by it.
+Such a checkpoint comes to count as the base of the next head.
+
 ## Attachments
 
 No NBD traffic changes who may write. Only commands do.
