@@ -41,7 +41,8 @@ pub(crate) fn start(disk: &Disk, epoch: Epoch) {
 }
 
 async fn run(disk: Disk, epoch: Epoch) {
-    let mut logger = Logger { disk: &disk, epoch, backoff: Backoff::default(), room: Room::default() };
+    let mut logger =
+        Logger { disk: &disk, epoch, backoff: Backoff::default(), room: Room::default(), job_through: None };
     let Some(mut writer) = logger.open().await else { return };
     loop {
         let done = match disk.when_due(|state| next_step(&disk, state, state.owner.as_ref()?)).await {
@@ -86,7 +87,7 @@ fn next_step(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Step)> 
         // No write comes while the folder is damaged, so no batch would show that it is whole again.
         _ if state.troubles.is_damaged() && owner.log.is_empty() => Some(at_once),
         _ if newest.is_checkpoint() => None,
-        Upkeep::Idle(_) if is_home_awaited && owner.hurried <= newest.through => Some(at_once),
+        Upkeep::Idle(_) if is_home_awaited => Some(at_once),
         _ if !owner.log.is_empty() || disk.is_leaving() => None,
         _ => {
             let quiet_at = needs_write_back(&newest.view).then(|| owner.logged_at + WRITE_BACK_WHEN_QUIET_FOR);
@@ -125,6 +126,8 @@ struct Logger<'a> {
     epoch: Epoch,
     backoff: Backoff,
     room: Room,
+    /// How far the checkpoint goes that the last job has worked on.
+    job_through: Option<u64>,
 }
 
 impl Logger<'_> {
@@ -235,7 +238,7 @@ impl Logger<'_> {
         Some(())
     }
 
-    fn ask_for_job(&self, writer: &mut Writer, conditions: UpkeepConditions) -> Option<()> {
+    fn ask_for_job(&mut self, writer: &mut Writer, conditions: UpkeepConditions) -> Option<()> {
         let UpkeepConditions { counted, may_write_home, is_full } = conditions;
         let mut job = match is_full {
             false => writer.upkeep(counted, may_write_home),
@@ -248,6 +251,7 @@ impl Logger<'_> {
         if planted!(NoUpkeep) {
             job = job.filter(|job| job.chore() != blockpool_store::Chore::Clean);
         }
+        self.job_through = self.owner(|owner| owner.marks.as_ref()?.checkpointed())?;
         let running = |job| Upkeep::Running { _task: self.disk.io.spawn(run_job(self.disk.clone(), self.epoch, job)) };
         self.owner(|owner| owner.upkeep = job.map_or(Upkeep::Idle(Some(conditions)), running))
     }
@@ -266,7 +270,13 @@ impl Logger<'_> {
                 self.fail(Error::Full).await;
                 self.owner(|owner| owner.upkeep = Upkeep::Prepared(prepared))
             }
-            written => self.raise(written, None).await.map(drop),
+            written => {
+                let is_at_home = self.raise(written, None).await? && prepared.has_written_all_back();
+                let through = self.job_through.filter(|_| is_at_home);
+                self.owner(|owner| {
+                    owner.marks.as_mut().map(|marks| marks.written_back = marks.written_back.max(through))
+                })?
+            }
         }
     }
 }

@@ -183,7 +183,7 @@ async fn make_durable(disk: &Disk, epoch: Epoch, at_home: bool) -> Finding {
     let durable = disk.until(|state| {
         let marks = state.owner_of(epoch)?.marks.as_ref()?;
         let (position, through) = marks.recorded();
-        (through >= target && !(at_home && needs_write_back(&marks.counted().view))).then_some(position)
+        (through >= target && (!at_home || marks.is_at_home(target))).then_some(position)
     });
     Finding::Durable(durable.await)
 }

@@ -55,6 +55,8 @@ pub(crate) struct State {
     /// Writes that have committed and have yet to be answered.
     pub committed: Vec<RequestId>,
     in_doubt: Option<InDoubt>,
+    /// Writes that a takeover has carried. They are answered once the disk has all its peers (S1).
+    carried: Vec<RequestId>,
     /// When it last had a connection, a command or a new head.
     pub used_at: Time,
     /// How many wait for something to be durable, and how many of those also for its write-back.
@@ -273,6 +275,9 @@ impl Disk {
             (state.head, state.used_at, state.troubles.takeover) = (Some(head.clone()), self.io.now(), None);
             (state.troubles.look, state.troubles.folder) = (None, None);
             state.settle_doubts(self, head);
+            if head.owner().is_some() && head.peers().len() >= self.config.replicas {
+                state.committed.append(&mut state.carried);
+            }
             state.review_connections(self, head);
         });
         self.touch(self.id());
@@ -355,7 +360,7 @@ impl State {
             carried_by = Some(head.epoch);
         }
         if carried_by == Some(head.epoch) {
-            self.committed.extend(completed(parts));
+            self.carried.extend(completed(parts));
         } else {
             parts.into_iter().for_each(|(connection, _)| self.close(shared, connection));
         }
@@ -376,6 +381,7 @@ impl State {
             if *standing != Standing::Revoked {
                 continue;
             }
+            torn.extend(self.carried.extract_if(.., |write| write.connection == id).map(|_| id));
             for write in connection.writes.drain(..) {
                 match write.is_begun() {
                     true => torn.push(id),

@@ -34,12 +34,24 @@ pub(crate) struct Marks {
     counted: Mark,
     /// It counts, and is noted outside its segment. Only this is reported as durable.
     recorded: (Position, u64),
+    /// How far the newest checkpoint goes. None if it is before the base.
+    checkpointed: Option<u64>,
+    /// The home volume has the pieces up to this one, or later versions.
+    pub written_back: Option<u64>,
 }
 
 impl Marks {
     /// The base counts, and the head records it.
     pub fn new(base: Mark) -> Marks {
-        Marks { recorded: (base.position(), base.through), newest: base.clone(), offered: base.clone(), counted: base }
+        let (checkpointed, written_back) = (base.is_checkpoint().then_some(base.through), None);
+        Marks {
+            checkpointed,
+            written_back,
+            recorded: (base.position(), base.through),
+            newest: base.clone(),
+            offered: base.clone(),
+            counted: base,
+        }
     }
 
     pub fn newest(&self) -> &Mark {
@@ -54,6 +66,15 @@ impl Marks {
         self.recorded
     }
 
+    pub fn checkpointed(&self) -> Option<u64> {
+        self.checkpointed
+    }
+
+    /// Also true for a layered disk. The piece must count.
+    pub fn is_at_home(&self, piece: u64) -> bool {
+        self.written_back >= Some(piece) || !needs_write_back(&self.counted.view)
+    }
+
     pub fn all_count(&self) -> bool {
         self.counted.position() == self.newest.position()
     }
@@ -65,6 +86,9 @@ impl Marks {
 
     pub fn raise(&mut self, mark: Mark) {
         assert!(mark.position() >= self.newest.position() && mark.through >= self.newest.through);
+        if mark.view.checkpoint() != self.newest.view.checkpoint() {
+            self.checkpointed = Some(if mark.is_checkpoint() { mark.through } else { self.newest.through });
+        }
         self.newest = mark;
     }
 

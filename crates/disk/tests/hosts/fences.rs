@@ -126,3 +126,37 @@ fn switching_write_through_off_answers_the_writes_that_wait_for_a_fence() {
     rig.run_millis(10);
     assert_eq!(rig.answered(client), 1);
 }
+
+#[test]
+fn a_drain_ends_although_its_guest_keeps_writing() {
+    let mut rig = Rig::new(2, 32 << 20, 2000);
+    let disk = rig.create_plain();
+    let client = rig.attach(0, disk);
+    rig.scatter(client, (0..1000).map(|n| n * 2));
+    rig.run_millis(10);
+    let (drain, began) = (rig.begin(0, disk, Command::Drain), rig.now);
+    for n in (0..3000).cycle() {
+        rig.write(client, 2000 + n * 2, 1);
+        assert!(rig.now.since(began).as_secs() < 10, "the drain never ends");
+        if rig.finished.contains_key(&drain) {
+            break;
+        }
+    }
+    assert!(rig.finish(drain).is_ok() && rig.at_home(disk, (0..1000).map(|n| n * 2)) == 1000);
+}
+
+#[test]
+fn a_write_that_only_a_rescue_has_carried_is_answered_once_there_is_a_peer_again() {
+    let mut rig = Rig::of(2);
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    rig.write(client, 0, 1);
+    rig.cut_off([1]);
+    rig.scatter(client, [1]);
+    rig.command(0, disk, Command::Drain).unwrap();
+    rig.run(10);
+    assert!(rig.head(disk).peers().is_empty() && rig.answered(client) == 1);
+    rig.cut_off([]);
+    rig.run(3);
+    assert_eq!(rig.answered(client), 2);
+}

@@ -114,6 +114,12 @@ async fn merge_layers<I: Io>(output: &Output<'_, I>, view: &View) -> Result<Edit
 }
 
 impl Prepared {
+    /// Whether the home volume now has all that the job's checkpoint holds.
+    pub fn has_written_all_back(&self) -> bool {
+        let is_write_back = matches!(self.edit.finding, Some(Finding::HomeSamples(_)));
+        is_write_back && self.edit.layer.as_ref().is_none_or(|layer| layer.is_at_home)
+    }
+
     pub(crate) fn ticket(&self) -> &Arc<Ticket> {
         &self.ticket
     }
