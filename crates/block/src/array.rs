@@ -14,7 +14,7 @@ pub enum ArrayOp {
     /// Gives `Blocks`. The driver keeps trying while the array is unreachable, so an error is final.
     Read { volume: Volume, range: BlockRange },
     /// Never retried by the driver: after any error but [`ArrayError::Refused`] and [`ArrayError::Ended`], the outcome
-    /// is unknown until the session is fenced (R6).
+    /// is unknown until the session is fenced (S13).
     Write { session: SessionId, volume: Volume, start: BlockAddr, blocks: Vec<Block> },
     /// A write that gives up the range's content.
     Discard { session: SessionId, volume: Volume, range: BlockRange, mode: DiscardMode },

@@ -2,7 +2,7 @@
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum EtcdError {
-    /// A change may have applied, or may still (R5).
+    /// A change may have applied, or may still.
     #[error("etcd doesn't answer ({0}); check that it runs, and the [etcd] and [tls] sections of the configuration")]
     Unreachable(String),
     #[error(

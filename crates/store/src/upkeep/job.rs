@@ -1,5 +1,6 @@
 //! Which job is due, and its life from the writer and back.
 
+use super::edit::Finding;
 use super::edit::{Edit, merge};
 use super::{clean, home};
 use crate::checkpoint::{Checkpoint, merge_from};
