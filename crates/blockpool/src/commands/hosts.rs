@@ -29,15 +29,17 @@ impl Operator {
             || format!("can't mark the sessions of {name} on the array; run this again where the array can be reached");
         // In this order: a process that starts meanwhile has no session in the list, or is seen running.
         self.host(name).await?;
-        let mut sessions = on_array(self.array.sessions_of(name)).await.with_context(unreachable)?;
+        let sessions = on_array(self.array.sessions_of(name)).await;
         let entry = self.host(name).await?;
         let running = self.running(&entry).await?;
-        if !running.is_empty() {
-            // Its own sessions must stay, since it is alive. To succeed now would say that its disks no longer wait.
-            let daemon = self.contacts.status_now(entry.address).await.ok().filter(|daemon| running == [daemon.id]);
-            let daemon = daemon.with_context(|| {
-                format!("{name} is still a member, but doesn't answer; if it is off, try again in a few seconds")
-            })?;
+        let daemon = if running.is_empty() { None } else { self.contacts.status_now(entry.address).await.ok() };
+        // Its sessions must stay, since it may be alive. To succeed now would say that its disks no longer wait.
+        ensure!(
+            running == Vec::from_iter(daemon.iter().map(|daemon| daemon.id)),
+            "{name} is still a member, but doesn't answer; if it is off, try again in a few seconds"
+        );
+        let mut sessions = sessions.with_context(unreachable)?;
+        if let Some(daemon) = daemon {
             sessions.retain(|session| !daemon.has_opened(*session));
             ensure!(!sessions.is_empty(), "{name} is running, and has left nothing to fence");
         }

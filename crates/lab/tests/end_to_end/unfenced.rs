@@ -75,6 +75,7 @@ fn disks_with_backlogs(cluster: &Cluster, fault: MountFault) -> [Disk; 2] {
     }
     let _drain = cluster.command(&["drain"]).start();
     wait_until("a write to a volume hangs", || cluster.is_in_a_write(OWNER));
+    wait_until("both volumes hang", || cluster.metrics(0).get("blockpool_volumes_in_trouble", "hung") >= 2.0);
     sleep(Duration::from_secs(2));
     cluster.break_mount(fault, Scope::mount(OWNER)).unwrap();
     for (disk, client) in disks.iter_mut().zip(&mut clients) {
@@ -262,6 +263,9 @@ fn write_through_is_not_switched_on_for_a_disk_whose_owner_has_only_just_fallen_
     let cluster = Cluster::with(|it| it.backend = Backend::Files);
     cluster.ok("disk create vm --size 1MiB");
     let mut client = cluster.start_guest(0, "vm");
+    // Only an owner that has written the volume needs a fence.
+    client.write(0, &[9; 4096]);
+    cluster.ok("drain");
     client.write(0, &[1; 4096]);
     cluster.pause(OWNER);
     let said = cluster.fails("disk write-through vm on");

@@ -303,6 +303,12 @@ fn sessions_end_and_begin_on_a_full_array() {
     first.write(0, &old);
     cluster.pause_daemon(OWNER);
     move_and_write(&cluster, "first", &new);
+    assert_same("the disk", &cluster.content(&cluster.uri(1, "first")), &new);
+    // Logging needs room, but the sessions' marks and the volumes get none.
+    cluster.heal_mounts(None).unwrap();
+    for path in [".sessions", "first", "second"] {
+        cluster.break_mount(MountFault::Full, Scope::volume(path)).unwrap();
+    }
     assert_file_holds(&cluster, "first", &new);
 
     // Its session was fenced meanwhile.
