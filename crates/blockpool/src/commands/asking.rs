@@ -43,14 +43,27 @@ enum Setback {
     Unanswered(String),
 }
 
+/// The kind of the latest trouble, and since when it has lasted.
+#[derive(Default)]
+struct Spell(Option<(Discriminant<Trouble>, Instant)>);
+
+impl Spell {
+    fn note(&mut self, trouble: &Trouble) -> Duration {
+        let kind = discriminant(trouble);
+        self.0.take_if(|(before, _)| *before != kind);
+        self.0.get_or_insert((kind, Instant::now())).1.elapsed()
+    }
+}
+
 /// One command, through all its attempts.
 struct Errand<'a> {
     operator: &'a Operator,
     disk: &'a DiskRecord,
     command: Command,
     began: Instant,
-    /// The kind of the disk's latest trouble, and since when it has had that.
-    waiting: Option<(Discriminant<Trouble>, Instant)>,
+    /// The trouble that hosts answer with, and the one that their status shows while they work.
+    answered: Spell,
+    watched: Spell,
     silent_since: Option<Instant>,
 }
 
@@ -67,7 +80,8 @@ impl Operator {
         disk: &DiskRecord,
         command: Command,
     ) -> Result<Verdict> {
-        let errand = Errand { operator: self, disk, command, began: Instant::now(), waiting: None, silent_since: None };
+        let (answered, watched, silent_since) = Default::default();
+        let errand = Errand { operator: self, disk, command, began: Instant::now(), answered, watched, silent_since };
         Box::pin(errand.run(host)).await
     }
 
@@ -113,13 +127,14 @@ impl Errand<'_> {
             let (verb, name) = (verb(&self.command), &self.disk.name);
             match setback {
                 Setback::OwnedBy(_) if self.is_overdue() => bail!("can't {verb} disk {name}: it keeps moving"),
-                Setback::OwnedBy(owner) => (hint, self.waiting) = (Some(owner), None),
+                Setback::OwnedBy(owner) => (hint, self.answered) = (Some(owner), Spell::default()),
                 Setback::Waits(trouble) if matches!(self.command, Command::Delete) && stops_disk(&trouble) => {
                     return Ok(Err(trouble.into()));
                 }
                 Setback::Waits(trouble) => {
                     self.silent_since = None;
-                    self.bear(Some(trouble)).await?;
+                    let lasted = self.answered.note(&trouble);
+                    self.bear(trouble, lasted).await?;
                 }
                 Setback::Unanswered(why) if matches!(self.command, Command::Create(_) | Command::Alter(_)) => {
                     bail!(
@@ -219,7 +234,13 @@ impl Errand<'_> {
             self.silent_since = None;
             let reported = status.host.disks.iter().find(|disk| disk.id == self.disk.id);
             let trouble = reported.and_then(|disk| disk.trouble.clone());
-            self.bear(trouble.filter(|trouble| holds_up(trouble, &self.command))).await?;
+            match trouble.filter(|trouble| holds_up(trouble, &self.command)) {
+                Some(trouble) => {
+                    let lasted = self.watched.note(&trouble);
+                    self.bear(trouble, lasted).await?;
+                }
+                None => self.watched = Spell::default(),
+            }
             let of_array = array_trouble(&status, self.disk);
             if self.is_overdue() {
                 let why = of_array.unwrap_or_else(|| format!("{} can't serve it yet", host.name));
@@ -231,14 +252,11 @@ impl Errand<'_> {
     }
 
     /// Fails once this kind of trouble has lasted for too long.
-    async fn bear(&mut self, trouble: Option<Trouble>) -> Result<()> {
-        let kind = trouble.as_ref().map(discriminant);
-        self.waiting = self.waiting.filter(|(before, _)| Some(*before) == kind).or(kind.map(|it| (it, Instant::now())));
-        let Some((trouble, (_, since))) = trouble.zip(self.waiting) else { return Ok(()) };
-        let mut is_hopeless = patience(&trouble).is_some_and(|patience| since.elapsed() >= patience);
+    async fn bear(&self, trouble: Trouble, lasted: Duration) -> Result<()> {
+        let mut is_hopeless = patience(&trouble).is_some_and(|patience| lasted >= patience);
         // A holder that runs may only be overloaded, or be joining again.
         if let (Trouble::NoHolder(holders), true) = (&trouble, is_hopeless) {
-            is_hopeless = since.elapsed() >= UNREACHABLE_FOR_GOOD || !self.operator.is_any_running(holders).await?;
+            is_hopeless = lasted >= UNREACHABLE_FOR_GOOD || !self.operator.is_any_running(holders).await?;
         }
         let name = &self.disk.name;
         if is_hopeless || self.is_overdue() {
