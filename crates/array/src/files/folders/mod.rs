@@ -155,7 +155,9 @@ impl Folders {
             FolderOp::Room => {
                 let space = rustix::fs::statvfs(array.path())?;
                 let bytes = |blocks: u64| blocks.saturating_mul(space.f_frsize);
-                Ok(FolderReply::Room(Room { free_bytes: bytes(space.f_bavail), total_bytes: bytes(space.f_blocks) }))
+                // As `df` does, this leaves out what the file system reserves for others.
+                let total = space.f_blocks.saturating_sub(space.f_bfree).saturating_add(space.f_bavail);
+                Ok(FolderReply::Room(Room { free_bytes: bytes(space.f_bavail), total_bytes: bytes(total) }))
             }
         }
     }
