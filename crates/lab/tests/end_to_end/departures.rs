@@ -21,6 +21,8 @@ fn dirty_disk(cluster: &Cluster) -> (nbd::Client, Vec<u8>, usize) {
     let (mut guest, content) = (cluster.start_guest(0, "vm"), random_bytes(1, 32 * 4096));
     guest.read(0, 4096);
     guest.write(0, &content[..4096]);
+    // The head then names host 0 as the writer of the volume, so its death needs a fence.
+    cluster.ok("drain vm");
     let peer = cluster.node(cluster.disk("vm")["peers"][0].as_str().unwrap()).unwrap();
     let Node::Host(peer) = peer else { unreachable!() };
     guest.write(0, &content);
@@ -34,14 +36,14 @@ fn a_host_with_the_only_copy_of_a_log_serves_its_guests_until_it_can_leave() {
 
     let cluster = cluster_on(Backend::Files, 4);
     let (_guest, content, peer) = dirty_disk(&cluster);
+    let (folder, away) = (cluster.folder("vm"), cluster.path("away"));
     cluster.pause(Node::Host(0));
-    // No takeover can end without the volume.
-    let (volume, away) = (cluster.volumes_dir().join("vm"), cluster.path("away"));
-    std::fs::rename(&volume, &away).unwrap();
+    // Without the folder, the log can be neither taken over nor rescued.
+    std::fs::rename(&folder, &away).unwrap();
     cluster.ok("disk create calm --size 8MiB");
     let mut calm = cluster.start_guest(peer, "calm");
     calm.write(0, &[1; 4096]);
-    wait_until("the peer has begun a takeover", || cluster.disk("vm")["owner"] == format!("host-{peer}"));
+    wait_until("the peer has tried a takeover", || cluster.metrics(peer).sum("blockpool_damaged_disks") == 1.0);
 
     cluster.signal_daemon(Node::Host(peer), libc::SIGTERM);
     let log = cluster.dir().join(format!("logs/host-{peer}.log"));
@@ -55,7 +57,7 @@ fn a_host_with_the_only_copy_of_a_log_serves_its_guests_until_it_can_leave() {
 
     cluster.kill(Node::Host(0)).unwrap();
     cluster.start(Node::Host(0)).unwrap();
-    std::fs::rename(&away, &volume).unwrap();
+    std::fs::rename(&away, &folder).unwrap();
     assert!(cluster.wait_for_exit(Node::Host(peer)).unwrap().unwrap().success());
     cluster.wait_until_serving(Node::Host(0)).unwrap();
     assert_same("the disk that waited", &cluster.connect(0, "vm").read(0, content.len()), &content);
@@ -63,7 +65,7 @@ fn a_host_with_the_only_copy_of_a_log_serves_its_guests_until_it_can_leave() {
 }
 
 #[test]
-fn a_host_leaves_although_its_disk_cannot_be_applied_before_a_fence() {
+fn a_host_leaves_although_its_disk_cannot_be_written_back_before_a_fence() {
     for is_evacuated in [false, true] {
         let cluster = cluster_on(Backend::Files, 4);
         let (_guest, mut content, peer) = dirty_disk(&cluster);
@@ -90,30 +92,31 @@ fn a_takeover_that_is_stuck_with_no_writes_does_not_keep_its_host() {
     let cluster = cluster_on(Backend::Files, 3);
     let (_guest, content, _) = dirty_disk(&cluster);
     cluster.ok("disk create dead --size 8MiB");
-    let (volume, away) = (cluster.volumes_dir().join("dead"), cluster.path("away"));
-    std::fs::rename(&volume, &away).unwrap();
+    let (folder, away) = (cluster.folder("dead"), cluster.path("away"));
+    std::fs::rename(&folder, &away).unwrap();
     let _waiting = cluster.begin_attach(0, "dead");
-    wait_until("host 0 has taken it", || cluster.disk("dead")["owner"] == "host-0");
+    wait_until("host 0 has tried to take it", || cluster.metrics(0).sum("blockpool_damaged_disks") == 1.0);
 
     assert!(cluster.terminate(Node::Host(0)).unwrap().unwrap().success());
     assert_same("the other disk", &cluster.connect(1, "vm").read(0, content.len()), &content);
-    std::fs::rename(&away, &volume).unwrap();
+    std::fs::rename(&away, &folder).unwrap();
     assert_eq!(cluster.connect(1, "dead").read(0, 4096), [0; 4096]);
 }
 
 #[test]
 fn what_a_power_cut_would_lose_of_a_waiting_disk_is_shown_or_said_to_be_unknown() {
     let cluster = Cluster::with(|spec| {
-        // The survivor has no peer, so it can serve only by applying the log, and for that it needs the fence.
         (spec.backend, spec.hosts) = (Backend::Files, 2);
         spec.settings = vec!["redo.interval='1m'".into()];
     });
     cluster.ok("disk create vm --size 8MiB");
     let mut guest = cluster.start_guest(0, "vm");
     guest.write(0, &random_bytes(1, 32 * 4096));
+    // The survivor then has nowhere to put the log.
+    std::fs::rename(cluster.folder("vm"), cluster.path("away")).unwrap();
     cluster.pause(Node::Host(0));
+    wait_until("the peer has tried a takeover", || cluster.metrics(1).sum("blockpool_damaged_disks") == 1.0);
     cluster.wait_for_state("vm", "waiting");
-    wait_until("the takeover waits for the fence", || cluster.disk("vm")["waits_for"][0] == "host-0");
     let totals = || serde_json::from_str::<Value>(&status(&cluster, &["--json"])).unwrap()["totals"].clone();
     for shown in [cluster.disk("vm"), totals()] {
         assert!(shown["unlogged_bytes"] == MIB / 8 && shown["oldest_unlogged_seconds"].as_f64() > Some(2.0), "{shown}");
@@ -121,7 +124,7 @@ fn what_a_power_cut_would_lose_of_a_waiting_disk_is_shown_or_said_to_be_unknown(
     assert!(status(&cluster, &[]).contains("a power cut now would lose 128.0 KiB"));
     assert_eq!(cluster.metrics(1).sum("blockpool_unlogged_bytes"), 131_072.0);
 
-    cluster.kill(cluster.node(cluster.disk("vm")["owner"].as_str().unwrap()).unwrap()).unwrap();
+    cluster.kill(Node::Host(1)).unwrap();
     assert!(cluster.disk("vm")["unlogged_bytes"].is_null() && totals()["unlogged_bytes"].is_null());
     assert!(status(&cluster, &[]).contains("a power cut now would lose an unknown amount"));
     assert!(cluster.ok("disk list").contains("unknown"));
@@ -238,8 +241,7 @@ fn a_host_that_a_guest_keeps_saves_the_writes_of_a_dead_owner() {
     cluster.kill(Node::Host(0)).unwrap();
     waiting.start_write(MIB, &[7; 4096]);
     cluster.signal_daemon(Node::Host(1), libc::SIGTERM);
-    let log = cluster.dir().join("logs/host-1.log");
-    wait_until("the logs are saved", || std::fs::read_to_string(&log).unwrap().contains("are saved on the array"));
+    wait_until("the log is rescued", || cluster.metrics(1).sum("blockpool_rescues_total") == 1.0);
     assert!(cluster.is_running(Node::Host(1)));
     cluster.cut_power();
     assert_same("the disk", &cluster.connect(1, "vm").read(0, content.len()), &content);
@@ -276,7 +278,6 @@ fn a_site_is_shut_down_beside_a_dead_host_and_needs_no_reopen() {
     hosts.iter().for_each(|host| cluster.signal_daemon(*host, libc::SIGTERM));
     hosts.iter().for_each(|host| assert!(cluster.wait_for_exit(*host).unwrap().unwrap().success()));
     hosts.iter().for_each(|host| cluster.restart(*host).unwrap());
-    cluster.wait_for_state("vm", "dirty");
     assert_same("the disk", &cluster.connect(2, "vm").read(0, content.len()), &content);
     cluster.ok("fence host-0 --powered-off");
     cluster.ok("drain");
@@ -284,7 +285,7 @@ fn a_site_is_shut_down_beside_a_dead_host_and_needs_no_reopen() {
 }
 
 #[test]
-fn a_disk_that_a_leaving_host_could_only_log_is_applied_unasked() {
+fn a_disk_that_a_leaving_host_could_only_log_is_written_back_unasked() {
     let cluster = Cluster::with(|spec| {
         (spec.backend, spec.hosts) = (Backend::Files, 2);
         spec.settings = vec!["redo.interval='1h'".into()];
@@ -292,10 +293,23 @@ fn a_disk_that_a_leaving_host_could_only_log_is_applied_unasked() {
     let (_guest, content, _) = dirty_disk(&cluster);
     cluster.kill(Node::Host(0)).unwrap();
     assert!(cluster.terminate(Node::Host(1)).unwrap().unwrap().success());
+    wait_until("host 0 is down", || status(&cluster, &[]).contains("host-0: down"));
     cluster.ok("fence host-0 --powered-off");
     cluster.restart(Node::Host(1)).unwrap();
+    wait_until("the volume has the writes", || cluster.volume("vm").starts_with(&content));
     cluster.wait_for_state("vm", "clean");
-    assert_same("the volume", &cluster.volume("vm")[..content.len()], &content);
+}
+
+#[test]
+fn a_disk_whose_holders_have_all_left_without_etcd_is_closed_and_written_back_unasked() {
+    let cluster = cluster_on(Backend::Files, 2);
+    let (guest, content, _) = dirty_disk(&cluster);
+    cluster.kill(Node::Etcd(0)).unwrap();
+    drop(guest);
+    (0..2).for_each(|host| assert!(cluster.terminate(Node::Host(host)).unwrap().unwrap().success()));
+    cluster.cut_power();
+    cluster.wait_for_state("vm", "clean");
+    wait_until("the volume has the writes", || cluster.volume("vm").starts_with(&content));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A read that is too long to hold at once still gets the array's error, and the connection goes on.
 
 use crate::harness::{Cluster, MIB, libnbd, random_bytes};
-use blockpool_lab::cluster::Backend;
+use blockpool_lab::cluster::{Backend, Node};
 
 #[test]
 fn a_long_read_that_the_array_fails_is_answered_with_an_error() {
@@ -20,8 +20,13 @@ assert error(lambda: whole(32 * MIB)) == "EIO" and whole(8 * MIB) == content[: 8
 "#;
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
     let volume = cluster.volumes_dir().join("vm");
-    std::fs::write(&volume, random_bytes(1, 64 * MIB)).unwrap();
-    cluster.ok("disk adopt vm");
+    cluster.ok("disk create vm --size 64MiB");
+    cluster.write(0, "vm", 0, &random_bytes(1, 32 * MIB));
+    cluster.write(0, "vm", 32 * MIB, &random_bytes(2, 32 * MIB));
+    cluster.ok("drain");
+    // Hosts that are restarted one by one could pass cached blocks on.
+    (0..3).for_each(|host| _ = cluster.terminate(Node::Host(host)).unwrap());
+    (0..3).for_each(|host| cluster.restart(Node::Host(host)).unwrap());
     libnbd(&[&cluster.uri(0, "vm"), volume.to_str().unwrap()], script);
     assert_eq!(cluster.metrics(0).sum("blockpool_buffer_bytes"), 0.0);
 }

@@ -71,8 +71,7 @@ fn metrics_say_where_reads_were_served_from() {
     cluster.import("golden", &random_bytes(1, 8 * MIB));
     let total = |name: &str, label: &str| (0..3).map(|host| cluster.metrics(host).get(name, label)).sum::<f64>();
     let from = |source: &str| total("blockpool_read_bytes_total", &format!("source=\"{source}\""));
-    // Each `disk clone` reads the image through, to check it.
-    let array_bytes = || cluster.array_metrics().get("array_bytes_total", "op=\"read\"") - 8.0 * SIZE;
+    let array_bytes = || cluster.array_metrics().get("array_bytes_total", "op=\"read\"");
 
     for (n, host) in [0, 1, 2, 1, 1, 1, 1, 1].into_iter().enumerate() {
         cluster.ok(&format!("disk clone vm-{n} --from golden"));
@@ -105,7 +104,9 @@ fn metrics_follow_dirty_data_to_the_array() {
     };
     let held = || [on(&[0], "blockpool_dirty_bytes"), on(&[1, 2], "blockpool_mirrored_bytes")];
 
-    wait_until("the write is counted as dirty and as mirrored", || held() == [MIB as f64; 2]);
+    // These two count memory, in which each block has an entry of 128 bytes.
+    wait_until("the write is counted as dirty and as mirrored", || held() == [(MIB + MIB / 32) as f64; 2]);
+    assert_eq!(on(&[0, 1, 2], "blockpool_unlogged_bytes"), MIB as f64);
     assert_eq!(cluster.disk("vm")["dirty_bytes"], MIB);
     cluster.resume(Node::Array);
     cluster.ok("drain");
