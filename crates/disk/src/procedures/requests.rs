@@ -44,7 +44,11 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, Export { head, token, .. }:
 
 pub(crate) fn disconnect(disk: &Disk, id: ConnectionId) {
     disk.change(|state| {
-        state.connections.remove(&id);
+        // No budget counts the old content that its writes have sent for (R30). Another that needs it asks again.
+        for write in state.connections.remove(&id).iter().flat_map(|connection| &connection.writes) {
+            write.partial_blocks().for_each(|addr| _ = state.owner.as_mut().map(|owner| owner.bases.remove(&addr)));
+            disk.touch(disk.id());
+        }
         state.used_at = disk.io.now();
     });
 }

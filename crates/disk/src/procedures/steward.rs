@@ -62,8 +62,8 @@ async fn change_heads(disk: &Disk) {
         disk.state().is_changing_head = true;
         let order = disk.state().orders.pop_front();
         let result = match order {
-            Some((aim, answer)) => obey(disk, aim, answer).await,
-            None => do_duty(disk, looked_at).await,
+            Some((aim, answer)) => Box::pin(obey(disk, aim, answer)).await,
+            None => Box::pin(do_duty(disk, looked_at)).await,
         };
         looked_at = disk.io.now();
         let state = &mut *disk.state();

@@ -26,23 +26,22 @@ pub(crate) fn number(disk: &Disk, state: &mut State) {
     let State { owner: Some(owner), connections, .. } = state else { return };
     let was_throttled = owner.throttled.take().is_some();
 
-    // Connections take turns, a piece each.
+    // The oldest write goes first, unless it waits for the old content of a block.
+    let mut passed_over = 0;
     loop {
-        let mut has_numbered = false;
-        for (id, connection) in connections.iter_mut().filter(|(_, it)| !it.writes.is_empty() && may_write(it)) {
-            if let Err(why) = admit(disk, owner) {
-                return throttle(disk, owner, why, was_throttled);
-            }
-            let pending = gather(disk, owner, *id, connection);
-            if !pending.piece.entries().is_empty() {
-                disk.io.stats().blocks_written += pending.piece.entries().len() as u64;
-                owner.allowance.spend(disk.io.now(), pending.piece.bytes());
-                owner.stream.number(disk, pending);
-                has_numbered = true;
-            }
+        let waiting = connections.iter_mut().filter_map(|(id, it)| Some((it.writes.front()?.serial, *id, it)));
+        let next = waiting.filter(|(serial, _, it)| *serial > passed_over && may_write(it)).min_by_key(|it| it.0);
+        let Some((serial, id, connection)) = next else { break };
+        if let Err(why) = admit(disk, owner) {
+            return throttle(disk, owner, why, was_throttled);
         }
-        if !has_numbered {
-            break;
+        let pending = gather(disk, owner, id, connection);
+        if !pending.piece.entries().is_empty() {
+            disk.io.stats().blocks_written += pending.piece.entries().len() as u64;
+            owner.allowance.spend(disk.io.now(), pending.piece.bytes());
+            owner.stream.number(disk, pending);
+        } else {
+            passed_over = serial;
         }
     }
     if connections.values().all(|connection| connection.writes.is_empty()) {

@@ -1,10 +1,8 @@
 //! Lets tasks wait for a change of state, and for each other.
 
-use futures::future::{Either, select};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::pin::pin;
 use std::task::{Poll, Waker};
 
 /// A condition variable. Whoever changes what a waiter tests must call `notify`.
@@ -44,8 +42,8 @@ impl Signal {
 }
 
 /// The result of whichever ends first. The other is cancelled.
-pub(crate) async fn race<T>(first: impl Future<Output = T>, second: impl Future<Output = T>) -> T {
-    match select(pin!(first), pin!(second)).await {
-        Either::Left((result, _)) | Either::Right((result, _)) => result,
-    }
+///
+/// An `async fn` would have room for each of them twice, so nested races made tasks of hundreds of KiB.
+pub(crate) fn race<T>(first: impl Future<Output = T>, second: impl Future<Output = T>) -> impl Future<Output = T> {
+    futures_lite::future::or(first, second)
 }

@@ -39,7 +39,7 @@ scripts! {
     abandoned_reads_outgrow_memory, [Fuse], Fixed;
     abandoned_reads_stop_flushes, [Fuse], Fixed;
     abandoned_reads_stop_cached_reads, [Fuse], Fixed;
-    abandoned_reads_stop_image_reads, [Fuse], Open("is cached: hung. .* is back: 0");
+    abandoned_reads_stop_image_reads, [Fuse], Fixed;
     goodbye_loses_its_writes, [], Fixed;
     goodbye_beside_a_writer, [Namespaces], Fixed;
     dead_tcp_destination_on_one_host, [], Fixed;
@@ -71,14 +71,14 @@ scripts! {
     listings_outgrow_memory, [], Fixed;
     handed_map_outgrows_memory, [], Fixed;
     handed_bookmark_outgrows_memory, [Fuse], Fixed;
-    small_host_applies_before_serving, [Fuse], Open("within 30 s: hung");
+    small_host_applies_before_serving, [Fuse], Fixed;
     first_write_after_a_close_waits, [], Fixed;
     tcp_reader_closes_destination, [], Fixed;
     hung_disks_stop_forwarded_reads, [Fuse], Fixed;
-    hung_disks_outgrow_memory, [Fuse], Open("160 disks: (9[7-9]|[0-9]{3})");
+    hung_disks_outgrow_memory, [Fuse], Fixed;
     overwrite_drops_shared_block, [Fuse], Fixed;
-    rewritten_content_loses_its_copy, [], Open("came from the array: [1-9]");
-    destination_never_starts, [Fuse, Qemu], Open("still not started");
+    rewritten_content_loses_its_copy, [], Fixed;
+    destination_never_starts, [Fuse, Qemu], Fixed;
     second_program_closes_the_first, [], Fixed;
     parallel_programs_fail, [], Fixed;
     unknown_program_is_closed, [], Fixed;
