@@ -1222,13 +1222,14 @@ def damage_at_rest(rig):
     lab, draw = rig.lab, rig.draw
     rig.boot()
     _rest(rig)
-    current = rig.copy_array("current")
     for way in ["spoilt", "cut short", "removed"]:
+        good = {}
         for disk in rig.disks:
             folder, largest = lab.volumes / rig.folders[disk], max(rig.files(disk), key=lambda path: path.stat().st_size)
             bulk = lab.volumes / disk if rig.layouts[disk] == "plain" else largest
             path = bulk if way == "spoilt" else draw.choice([bulk, draw.choice(rig.files(disk)), *list(folder.glob("head/h*")) * (way == "removed")])
             rig.record.add("fault", what=f"{path.relative_to(lab.volumes)} is {way}", nodes=["array"])
+            good[disk] = path, path.read_bytes()
             if way == "spoilt":
                 _overwrite(path, {draw.randrange(path.stat().st_size): draw.randbytes(1) for _ in range(200)})
             elif way == "cut short":
@@ -1243,10 +1244,11 @@ def damage_at_rest(rig):
         lab.start(*lab.hosts)
         _probe(rig, P.DAMAGE, rig.disks)
         lab.power_off(*lab.hosts)
-        for disk in rig.plain():
-            if not (lab.volumes / disk).exists():
-                (rig.folder / f"removed-{disk}").rename(lab.volumes / disk)
-        _put_in_place(rig, current)
+        for disk, (path, content) in good.items():
+            if way == "removed":
+                (rig.folder / f"removed-{disk}").rename(path)
+            elif path.exists():
+                _overwrite(path, {0: content})
     lab.start(*lab.hosts)
     rig.must_read([P.DAMAGE])
     rig.start_guests()
@@ -2249,8 +2251,8 @@ def truthful_lists(rig):
     """`status` and `disk list` are asked while the array hangs, a peer and an owner are away, and just before a power cut."""
     rig.up(spare_hosts=1)
     lab = rig.lab
-    for name, layout in [("blank", "plain"), ("other", "layered")]:
-        rig.disk(name, Shape.whole(8), host="host-0", layout=layout, moves=0, crashes=0, patience=None)
+    rig.disk("blank", Shape.whole(8), host="host-0", layout="plain", moves=0, crashes=0, patience=None)
+    rig.disk("other", Shape.whole(8), host="host-1", layout="layered", pause=0.2, moves=0, crashes=0, patience=None)
     rig.boot()
     rig.stop_watching()
     with lab.mount_fault("hang"):
