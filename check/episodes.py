@@ -2736,7 +2736,7 @@ def unequal_hosts(rig):
 
 @episode(ANY)
 def etcd_returns_amid_recover(rig):
-    """An empty etcd takes the old one's place, and `recover` is killed. The old etcd comes back and guests go on. Then it is lost for good, with N hosts."""
+    """An empty etcd takes the old one's place, and `recover` is killed. The old etcd comes back, and guests go on unless the daemons were told to end. Then it is lost for good, with N hosts."""
     lab, draw = rig.lab, rig.draw
     _before_etcd_is_lost(rig, memory_mib=64, latency_ms=20, settings=['redo.interval="30s"'])
     rig.stop_watching()
@@ -2744,20 +2744,25 @@ def etcd_returns_amid_recover(rig):
     member = lab.etcd[0]
     folder, old = lab.folder / "etcd" / member, rig.folder / "old-etcd"
     rig.set_habits(moves=0.5, patience=2)
-    for _ in range(3):
+    for seconds in [3, 3, draw.choice([16, 18, 20])]:
         lab.kill(member)
         folder.rename(old)
         lab.start(member)
-        with lab.paused(draw.choice(lab.hosts)):  # So the command can't get past its request to stop.
-            due = time.monotonic() + draw.choice([3, 16, 18, 20])
+        if may_end := seconds > 3:
+            lab.should_run = set()
+        with lab.paused(draw.choice(lab.hosts)):  # The command waits some time for that host.
+            due = time.monotonic() + seconds
             lab.kill_when(lambda: time.monotonic() > due, "recover")
         time.sleep(draw.choice([0, 3]))
         _set_member_back(rig, member, old)
         shutil.rmtree(old)
         lab.start(member)
-        rig.await_guests([P.RECOVERS, P.INTERRUPTED])
+        if not may_end:
+            rig.await_guests([P.RECOVERS, P.INTERRUPTED])
         time.sleep(draw.uniform(0, 3))
-    _lose_etcd_and_crash(rig, draw.sample(lab.hosts, rig.replicas))
+    since, victims = _lose_etcd(rig, P.ETCD_AND_FAULT), draw.sample(lab.hosts, rig.replicas)
+    _crash(rig, victims)
+    _recover(rig, P.ETCD_AND_FAULT, since, dead=victims, leaving=lab.hosts)
 
 
 @episode(ANY)

@@ -547,7 +547,8 @@ class Rig:
         self.put_on_trial(P.COLD, P.CLEAN, *([] if lab.backend == "files" else [P.ARRAY_CRASH]))
         self.must_look([P.DRAINED])
         if sound := [disk for disk in self.disks if disk not in self.damaged]:
-            self.observe([P.DRAINED], *lab.attempt("disk", "check", *sound, "--from", lab.volumes))
+            source = [] if lab.backend == "stand-in" else ["--from", lab.volumes]  # The stand-in's cloned volumes are not plain files.
+            self.observe([P.DRAINED], *lab.attempt("disk", "check", *sound, *source))
         lab.start(*lab.hosts)
         self.must_read([P.CLEAN], [*self.disks, *self._images])
         self.put_on_trial()

@@ -36,6 +36,7 @@ All others are kept, with their limits and timing.
 | `reserve_on_a_full_array` | P28 | ported | `work_on_a_full_array`. There is no reserve to drain into. It demands reads, moves, a failover and deletes |
 | `foreign_files` | P15 | ported | The files with a redo log's names are now beside the disks' folders |
 | `forgeries` | P60 | ported | The guest copies batches' headers and pages of the map |
+| `etcd_returns_amid_recover` | P14, P50 | ported | A paused host no longer holds `recover` up for good, so one that is killed after 16 s has ended the daemons. **Less:** guests must go on only after the earlier kills. No write may be lost, as before |
 | `upgrade` | P53 | kept | `upgrade_from_0_1_0`. `upgrade_from_0_2_0` is new |
 | The checker's `bad_block_costs_another` | P33 | ported | The block is unreadable, where it was old. Four doctored records are new |
 
