@@ -17,6 +17,8 @@ The order is: the claim on the name, the volume, the folder, the manifest, the n
 
 A run that fails first marks its claim as `Undoing`. Otherwise a second run could publish what the first is deleting.
 
+A clone that is paused, overtaken, woken and then killed can leave a folder that nothing names. It is in no name's way, and `image delete` names it.
+
 A **plain clone** reads its image where it has not been written, as a layered one does. Its volume still begins as a copy of the image, since it must be the whole disk after a drain. Each copy is read and compared with the image's digest.
 0.2.0 checked one copy and made the others from it. That saved reads when thousands of clones were plain, and they no longer are.
 

@@ -17,6 +17,7 @@ Tests that are not listed are unchanged, apart from mechanical changes: `linked`
 | Test | Promise | | What changed, or what covers it |
 |---|---|---|---|
 | deleting: dirty_data_is_discarded_and_never_written_out | P51 | ported | What a new disk costs is measured by making a second one |
+| deleting: a_command_that_is_killed_at_any_point_… | P51 | ported | It attaches a disk before it reads it, since a host may still be deleting it |
 | deleting: several_names_are_deleted_… | P51 | ported | It looks for the folders, and not for volumes |
 | deleting: a_command_that_wakes_late_…, a_disk_is_not_deleted_until_its_owner_is_fenced_… | P20, P39 | ported | A drain comes first, since only a host that has written back needs a fence |
 | deleting: a_disk_that_is_being_deleted_is_not_released | P23 | ported | Checked after the last head, and again after the claim |
@@ -28,8 +29,11 @@ Tests that are not listed are unchanged, apart from mechanical changes: `linked`
 | deleting: a_disk_that_waits_for_a_lost_log_is_deleted_without_being_reopened | P51 | ported | `--force` in the place of a detach, which a waiting disk can't have |
 | disk_names: the_name_of_a_disk_that_was_deleted_under_a_quiet_vm_… | P20 | ported | No tombstone is pruned |
 | identity: a_clone_that_is_destaged_while_the_mount_is_missing_…, …_to_a_folder_marked_by_mistake_… | P27 | ported | As a_clone_that_is_drained_…. The second waits for the disk's trouble, and not for a line of the log |
-| identity: a_block_map_that_went_to_another_mount_… | P27 | ported | As a_write_back_that_meets_another_mount_is_done_again, with a plain clone |
-| identity: a_release_fails_if_the_name_has_come_to_mean_another_file | P23 | ported | The disk stays a disk, the refusal names its hidden file, and a later release succeeds |
+| identity: a_block_map_that_went_to_another_mount_… | P27 | ported | As a_write_back_that_meets_another_mount_is_done_again, with a plain clone. Its volume lacks its name at first, or the write-back would be over too soon |
+| identity: an_old_folder_overwrites_no_lun_… | P7 | ported | The LUN is out of reach while the backup is made. `recover` holds the disk back, and the ways out are `--folder-is-current` and `disk adopt --volume-only` |
+| identity: no_host_keeps_a_volume_open_… | R19 | ported | The owner has the volume and its lock open |
+| formats: an_image_is_not_deleted_while_a_volume_…_is_out_of_sight | P15 | ported | The file is padded to whole sectors first |
+| identity: a_release_fails_if_the_name_has_come_to_mean_another_file | P23 | ported | The disk stays a disk, the refusal names its hidden file, and the release succeeds once that has the name again |
 | in_and_out: a_volume_is_adopted_without_a_copy_… | P23 | ported | It allows 40 KiB of reads and of writes for 8 MiB, and no longer counts the notes |
 | indexes: adopting_an_image_reads_its_content_once_… | R13 | ported | A name's memory is one byte shorter |
 | indexes: a_reader_from_before_the_index_… | P19 | ported | The clone's read of a changed block fails. No clone falls back on a volume |
@@ -65,6 +69,7 @@ Tests that are not listed are unchanged, apart from mechanical changes: `linked`
 | image-delete-misses-left-out-image | P15 | kept | It was open, and passes |
 | cut-linked-clone-is-taken, linked-clone-on-used-lun | P6 | ported | They were open. As cut-clone-is-taken and clone-on-used-lun they pass, since a clone's volume is now whole. Such a copy that was made under 0.2.0 is still taken: the first is byte for byte a sound disk, and a guest can write the second |
 | adoption-skips-the-fence | P7, P39 | ported | The late write is a write-back. `recover` no longer speaks of fences |
+| failed-commands-take-effect | P50 | ported | A drain first gives the disk a home writer. Switching on may succeed without the fence |
 | late-delete-on-full-array | R27 | ported | With an image. A disk has ended before its manifest is retired, so it can't be used again |
 | lost-manifest-loses-digest | P19 | ported | A clone's folder always has the digest, so no clone is refused for lack of one |
 | lost-manifest-undoes-durable-flush | P34 | ported | It puts the earlier manifests back. A switch writes none |

@@ -106,10 +106,6 @@ impl Operator {
     }
 
     async fn ensure_has_its_name(&self, home: &Volume) -> Result<()> {
-        // A file that has only lost its name gets it again, from its hidden name.
-        if self.array.mishap(home).await? == Some(Mishap::Displaced) {
-            self.array.add_name(home).await?;
-        }
         match self.array.mishap(home).await? {
             Some(mishap @ Mishap::Displaced) => bail!(
                 "can't release disk {home}: {mishap}; put its volume back, which is also {} on the array",

@@ -5,7 +5,7 @@ use super::takeover::take_over;
 use super::witness::{look, read_head};
 use super::{logging, rescue};
 use crate::interface::command::{CommandError, Trouble};
-use crate::interface::head::Head;
+use crate::interface::head::{Head, Tenure};
 use crate::interface::message::Message;
 use crate::runtime::io::Backoff;
 use crate::runtime::signal::race;
@@ -27,7 +27,7 @@ pub(crate) async fn order(disk: &Disk, aim: Aim) -> Result<Head, CommandError> {
 /// Lasts for as long as the host has anything to do with the disk.
 pub(crate) async fn run(disk: Disk) {
     let duties = race(race(change_heads(&disk), resign(&disk)), race(start_late_owners(&disk), rescue_orphans(&disk)));
-    race(duties, wait_until_unused(&disk)).await;
+    race(race(duties, close_files(&disk)), wait_until_unused(&disk)).await;
     disk.agenda.borrow_mut().retired.push(disk.id());
     let home = disk.state().last_view.take().and_then(|view| view.description().home.clone());
     let shared = disk.shared();
@@ -37,6 +37,21 @@ pub(crate) async fn run(disk: Disk) {
         shared.io.array(ArrayOp::Close { volume: home.volume }).await.ok();
     }
     shared.io.folder(FolderOp::Close { folder }).await.ok();
+}
+
+/// An open file keeps its space when it is deleted, so a host lets go of a disk's files as soon as it has lost the disk.
+async fn close_files(disk: &Disk) {
+    let is_ours = |state: &State| state.head().is_some_and(|head| head.owner() == Some(disk.io.me));
+    let is_deleted = |state: &State| state.head().is_some_and(|head| head.tenure == Tenure::Deleted);
+    while !is_deleted(&disk.state()) {
+        disk.until(|state| (is_ours(state) || is_deleted(state)).then_some(())).await;
+        let view = disk.until(|state| (!is_ours(state)).then(|| state.last_view.clone())).await;
+        if let Some(home) = view.and_then(|view| view.description().home.clone()) {
+            disk.io.array(ArrayOp::Close { volume: home.volume }).await.ok();
+        }
+    }
+    disk.io.folder(FolderOp::Close { folder: Folder::Disk(disk.id()) }).await.ok();
+    std::future::pending().await
 }
 
 async fn wait_until_unused(disk: &Disk) {

@@ -85,9 +85,14 @@ fn a_command_that_is_killed_at_any_point_leaves_each_disk_whole_or_gone() {
         let command = cluster.command(&["disk", "delete", "a", "b"]).start();
         std::thread::sleep(std::time::Duration::from_millis(round * 10));
         drop(command);
-        let listed = cluster.ok("disk list --json");
-        for (host, name) in ["a", "b"].into_iter().enumerate().filter(|(_, it)| listed.contains(&format!("{it:?}"))) {
+        for (host, name) in ["a", "b"].into_iter().enumerate() {
+            // A host may still be carrying the command out, and an attachment decides that race.
+            let Ok(attached) = cluster.attach(name, host, &[]) else {
+                assert!(!cluster.ok("disk list --json").contains(&format!("{name:?}")), "{name} is neither whole nor gone");
+                continue;
+            };
             assert_same(name, &cluster.connect(host, name).read(0, content.len()), &content);
+            cluster.detach(name, attached.token).unwrap();
         }
         cluster.ok("disk delete a b");
     }

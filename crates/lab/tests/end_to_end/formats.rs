@@ -90,6 +90,7 @@ fn an_image_is_not_deleted_while_a_volume_that_may_be_an_overlay_is_out_of_sight
     let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
     let (lun, absent) = (elsewhere.path().join("lun"), elsewhere.path().join("absent"));
     create_overlay(&cluster.uri(0, "golden"), lun.to_str().unwrap());
+    tool("truncate").args(["--size", "%512"]).arg(&lun).succeeds();
     symlink(&lun, cluster.volumes_dir().join("vm")).unwrap();
     cluster.ok("disk adopt vm --as-is");
     fs::rename(&lun, &absent).unwrap();

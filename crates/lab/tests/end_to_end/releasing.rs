@@ -212,7 +212,7 @@ fn a_release_whose_draft_has_been_removed_keeps_the_disks_files() {
         fs::remove_file(cluster.mount_point(None).join(name)).unwrap();
     }
     assert!(cluster.fails("disk release vm").contains("disk delete vm"));
-    cluster.ok(&format!("disk restore vm --from {} --as saved", cluster.volumes_dir().display()));
+    cluster.ok(&format!("disk restore vm --from {} --as saved --allow-older", cluster.volumes_dir().display()));
     cluster.assert_holds(0, "saved", &content);
 }
 
@@ -231,6 +231,25 @@ fn a_plain_disk_is_not_released_while_any_block_of_its_volume_differs() {
         }
         cluster.ok(&format!("disk release {disk}"));
         assert_same(disk, &cluster.volume(disk), content);
+    }
+}
+
+#[test]
+fn a_disk_whose_folder_is_old_or_damaged_is_not_released() {
+    let Some((cluster, mut content)) = with_clone(Backend::Files, "--layered") else { return };
+    let (folder, old, right) = (cluster.folder("vm"), cluster.path("old"), cluster.path("right"));
+    copy_array_folder(&folder, &old);
+    write(&cluster, &mut content, MIB / 2, &[0; 8192]);
+    copy_array_folder(&folder, &right);
+    let put_back = |copy: &str| fs::remove_dir_all(&folder).map(|()| copy_array_folder(copy, &folder)).unwrap();
+    let damage = || cluster.files_of("vm", "").iter().for_each(|file| fs::write(file, vec![0xee; MIB]).unwrap());
+    let harms: [&dyn Fn(); 2] = [&|| put_back(&old), &damage];
+    for harm in harms {
+        harm();
+        cluster.fails("disk release vm");
+        assert!(drafts(&cluster).is_empty() && !file_of(&cluster, "vm").exists());
+        put_back(&right);
+        cluster.assert_holds(1, "vm", &content);
     }
 }
 
