@@ -11,6 +11,7 @@ Tests that are not listed are unchanged, apart from mechanical changes: `linked`
 | drafts: a_draft_never_replaces_another_file_that_has_taken_the_name | P15 | ported | The same, with `put_in_place` |
 | identity: a_delete_that_found_nothing_leaves_… | R26 | ported | A draft in the place of a redo log |
 | manifests: all | R26 | ported | They hold a `DiskRecord`, and the newer format is 3 |
+| lab, stand_in_array: a_session_that_was_opened_while_the_marker_changed_… | R27 | ported | No session may be opened after the marker has changed. Nothing fences all sessions any more |
 
 ## End to end
 
@@ -70,6 +71,7 @@ Tests that are not listed are unchanged, apart from mechanical changes: `linked`
 | cut-linked-clone-is-taken, linked-clone-on-used-lun | P6 | ported | They were open. As cut-clone-is-taken and clone-on-used-lun they pass, since a clone's volume is now whole. Such a copy that was made under 0.2.0 is still taken: the first is byte for byte a sound disk, and a guest can write the second |
 | adoption-skips-the-fence | P7, P39 | ported | The late write is a write-back. `recover` no longer speaks of fences |
 | failed-commands-take-effect | P50 | ported | A drain first gives the disk a home writer. Switching on may succeed without the fence |
+| tcp-client-outlives-its-disk, unseen-client-outlives-its-disk | P20 | ported | Attachments outlive `recover`, so a power cut and a reopen follow it |
 | late-delete-on-full-array | R27 | ported | With an image. A disk has ended before its manifest is retired, so it can't be used again |
 | lost-manifest-loses-digest | P19 | ported | A clone's folder always has the digest, so no clone is refused for lack of one |
 | lost-manifest-undoes-durable-flush | P34 | ported | It puts the earlier manifests back. A switch writes none |

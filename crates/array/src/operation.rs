@@ -1,9 +1,7 @@
 //! [`ArrayOp`] and its result as plain bytes, so that the array's threads never make or drop a block.
 
 use crate::{Array, Error};
-use blockpool_block::{
-    ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockRange, DiscardMode, SessionId, Volume, VolumeId,
-};
+use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockRange, SessionId, Volume, VolumeId};
 use bytes::Bytes;
 use std::ops::Range;
 
@@ -11,9 +9,8 @@ use std::ops::Range;
 pub enum Operation {
     Read { volume: Volume, bytes: Range<u64> },
     Write { session: SessionId, volume: Volume, offset: u64, bytes: Bytes },
-    Discard { session: SessionId, volume: Volume, bytes: Range<u64>, mode: DiscardMode },
+    Discard { session: SessionId, volume: Volume, bytes: Range<u64> },
     Flush { session: SessionId, volume: Volume },
-    ForgetFailedFlush { session: SessionId, volume: VolumeId },
     SaveTrace { image: VolumeId, offset: u64, bytes: Bytes },
     Close { volume: Volume },
     OpenSession,
@@ -48,11 +45,10 @@ impl From<ArrayOp> for Operation {
             ArrayOp::SaveTrace { image, start, blocks } => {
                 Operation::SaveTrace { image, offset: in_bytes(start..start).start, bytes: join(&blocks) }
             }
-            ArrayOp::Discard { session, volume, range, mode } => {
-                Operation::Discard { session, volume, bytes: in_bytes(range), mode }
+            ArrayOp::Discard { session, volume, range } => {
+                Operation::Discard { session, volume, bytes: in_bytes(range) }
             }
             ArrayOp::Flush { session, volume } => Operation::Flush { session, volume },
-            ArrayOp::ForgetFailedFlush { session, volume } => Operation::ForgetFailedFlush { session, volume },
             ArrayOp::Close { volume } => Operation::Close { volume },
             ArrayOp::OpenSession => Operation::OpenSession,
             ArrayOp::Fence { session } => Operation::Fence { session },
@@ -82,14 +78,8 @@ impl Array {
             Operation::Write { session, volume, offset, bytes } => {
                 self.write(session, &volume, offset, bytes).await.map(done)
             }
-            Operation::Discard { session, volume, bytes, mode } => {
-                self.discard(session, &volume, bytes, mode).await.map(done)
-            }
+            Operation::Discard { session, volume, bytes } => self.discard(session, &volume, bytes).await.map(done),
             Operation::Flush { session, volume } => self.flush(session, &volume).await.map(done),
-            Operation::ForgetFailedFlush { session, volume } => {
-                self.forget_failed_flush(session, volume);
-                Ok(Outcome::Done)
-            }
             Operation::SaveTrace { image, offset, bytes } => {
                 let volume = Volume::boot_trace(image);
                 async {

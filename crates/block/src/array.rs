@@ -16,12 +16,10 @@ pub enum ArrayOp {
     /// Never retried by the driver: after any error but [`ArrayError::Refused`] and [`ArrayError::Ended`], the outcome
     /// is unknown until the session is fenced (S13).
     Write { session: SessionId, volume: Volume, start: BlockAddr, blocks: Vec<Block> },
-    /// A write that gives up the range's content.
-    Discard { session: SessionId, volume: Volume, range: BlockRange, mode: DiscardMode },
+    /// A write after which the range reads as zeros. Storage that can't punch holes has them written.
+    Discard { session: SessionId, volume: Volume, range: BlockRange },
     /// Fails if the session was fenced, or may have lost a completed write.
     Flush { session: SessionId, volume: Volume },
-    /// Lets the session's flushes of the volume succeed again after one has failed. They then cover only later writes.
-    ForgetFailedFlush { session: SessionId, volume: VolumeId },
     /// Writes to the [`Volume::boot_trace`] of this image, and flushes it. That needs no session, since a late or torn
     /// write there costs only speed, and the op can reach no other volume.
     SaveTrace { image: VolumeId, start: BlockAddr, blocks: Vec<Block> },
@@ -32,17 +30,6 @@ pub enum ArrayOp {
     /// Succeeds once none of the session's writes can land any more, also if it was fenced before. Where the array
     /// can't fence, it may fail with [`ArrayError::StillWriting`] or [`ArrayError::Silent`].
     Fence { session: SessionId },
-}
-
-/// What a discard leaves.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum DiscardMode {
-    /// The range reads as zeros. Storage that can't punch holes has them written.
-    Zeros,
-    /// The range takes no space. Storage that can't punch holes leaves it as it is.
-    Deallocate,
-    /// The range takes space, so that it can be written on a full array. It reads as zeros or as before.
-    Allocate,
 }
 
 #[derive(Clone, Debug)]

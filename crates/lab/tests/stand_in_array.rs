@@ -1,7 +1,7 @@
 //! The stand-in array as a process, through the same client that hosts use.
 
 use blockpool_array::{Array, ArrayConfig, Error};
-use blockpool_block::{ClusterId, DiscardMode, Random, Volume, VolumeId};
+use blockpool_block::{ClusterId, Random, Volume, VolumeId};
 use blockpool_lab::array::{Control, Written};
 use blockpool_lab::content::{Image, Pattern};
 use blockpool_nbd::{Client, ClientError, Errno};
@@ -104,7 +104,7 @@ async fn a_fenced_sessions_writes_dont_land() {
     array.fence(old).await.unwrap();
     array.write(new, &a, 0, blocks(2, 2)).await.unwrap();
     assert_eq!(array.write(old, &a, 0, blocks(1, 3)).await, Err(Error::Fenced));
-    assert_eq!(array.discard(old, &a, 4096..8192, DiscardMode::Zeros).await, Err(Error::Fenced));
+    assert_eq!(array.discard(old, &a, 4096..8192).await, Err(Error::Fenced));
     assert_eq!(array.flush(old, &a).await, Err(Error::Fenced));
     assert_eq!(array.fence(old).await, Ok(()));
     assert_eq!(array.read(&a, 0, 8192).await.unwrap(), blocks(2, 2));
@@ -230,10 +230,9 @@ async fn a_session_that_was_opened_while_the_marker_changed_is_never_used() {
     let recover = async {
         tokio::time::sleep(Duration::from_millis(200)).await;
         new.write_marker(ClusterId(2), Some(ClusterId(1))).await.unwrap();
-        new.fence_all().await.unwrap();
         Instant::now()
     };
     let open = async { tokio::time::timeout(Duration::from_secs(3), old.open_session()).await.map(|_| Instant::now()) };
-    let (fenced_at, opened_at) = tokio::join!(recover, open);
-    assert!(!opened_at.is_ok_and(|opened_at| opened_at > fenced_at));
+    let (changed_at, opened_at) = tokio::join!(recover, open);
+    assert!(!opened_at.is_ok_and(|opened_at| opened_at > changed_at));
 }

@@ -30,7 +30,7 @@ pub const MOST_FILE_THREADS: usize = (MOST_SCALE + 2) * THREADS_OF_SMALL_HOST;
 /// to look for the marker again, so a guest that tried again at once would fill the array's queue for all.
 const FAILURE_GAP: Duration = Duration::from_millis(4);
 
-/// Reads and writes have an allowance each, so that a guest's queue doesn't hold its disk's destage up.
+/// Reads and writes have an allowance each, so that a guest's queue doesn't hold its disk's logging up.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Direction {
     Read,

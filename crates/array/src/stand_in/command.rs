@@ -49,7 +49,6 @@ pub enum Command {
         volume: VolumeId,
         offset: u64,
     },
-    FenceAll,
     /// Allows the first manifest to be added, until that is removed.
     PrepareManifest(VolumeId),
     /// Gives `Added`.

@@ -104,11 +104,9 @@ impl StandIn {
                     .map(|(at, length)| client.write(at, &bytes[(at - offset) as usize..][..length as usize]))
                     .collect()
             }
-            Change::Discard { offset, length, .. } => {
-                pieces(offset, within(size_bytes, offset, length)?, MOST_ZEROS_BYTES)
-                    .map(|(at, length)| client.write_zeroes(at, length))
-                    .collect()
-            }
+            Change::Discard { offset, length } => pieces(offset, within(size_bytes, offset, length)?, MOST_ZEROS_BYTES)
+                .map(|(at, length)| client.write_zeroes(at, length))
+                .collect(),
             Change::Flush => vec![client.flush()],
         };
         for request in requests {
@@ -134,10 +132,6 @@ impl StandIn {
 
     pub async fn fence(&self, session: SessionId) -> Result<(), Error> {
         self.command(Command::Fence(session)).await.map(drop)
-    }
-
-    pub async fn fence_all(&self) -> Result<Vec<(String, SessionId)>, Error> {
-        self.command(Command::FenceAll).await.map(|_| Vec::new())
     }
 
     pub async fn create(&self, volume: &Volume) -> Result<(), Error> {

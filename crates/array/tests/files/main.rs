@@ -6,7 +6,7 @@ mod manifests;
 mod sessions;
 
 use blockpool_array::{Array, ArrayConfig, Error, FenceConfig, Host, Operation, Outcome};
-use blockpool_block::{ClusterId, DiscardMode, Volume, VolumeId};
+use blockpool_block::{ClusterId, Volume, VolumeId};
 use bytes::Bytes;
 use std::path::Path;
 use tempfile::TempDir;
@@ -102,7 +102,7 @@ async fn volumes_are_plain_files_of_any_size() {
     let copy = Volume::new("copy", VolumeId(2), disk.size_bytes);
     array.create_unnamed(&copy, Some(&disk)).await.unwrap();
     array.give_name(&copy).await.unwrap();
-    array.discard(session, &disk, 2 * 4096..4 * 4096, DiscardMode::Zeros).await.unwrap();
+    array.discard(session, &disk, 2 * 4096..4 * 4096).await.unwrap();
     array.flush(session, &disk).await.unwrap();
     assert!(std::fs::read(folder.path().join("disk")).unwrap() == [bytes(8192, 1), bytes(4196, 0)].concat());
     assert!(array.read(&copy, 8192, 8192).await.unwrap() == [bytes(4196, 1), bytes(3996, 0)].concat());

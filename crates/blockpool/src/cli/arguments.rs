@@ -31,7 +31,7 @@ pub struct Cli {
 pub enum Command {
     /// Run the daemon, one per hypervisor
     ///
-    /// On SIGTERM it hands over or destages all that it holds, and then ends.
+    /// On SIGTERM it hands all that it holds to other hosts or to the array, and then ends.
     Host,
     /// Make the writes of the daemon that starts this
     #[command(hide = true)]
@@ -442,7 +442,7 @@ pub enum DiskCommand {
     },
     /// List the disks
     ///
-    /// A disk is clean, dirty (its volume may lack some writes), recovering, or waiting (see `blockpool status`).
+    /// A disk is clean (closed, and whole on the array), dirty (open), recovering, or waiting (see `blockpool status`).
     List {
         /// Print JSON
         #[arg(long)]
@@ -473,14 +473,14 @@ pub enum DiskCommand {
     /// Acknowledge a disk's writes only once they are flushed on the array
     ///
     /// For backups that read the array directly. It can be switched while the disk is in use, and once switching it
-    /// on has returned, the volume holds all that has been acknowledged.
+    /// on has returned, the array holds all that has been acknowledged, and so does a plain disk's volume.
     WriteThrough {
         /// The disk's name
         name: String,
         /// The new setting
         switch: Switch,
     },
-    /// Answer a guest's flush only once all its writes are in the disk's redo log on the array
+    /// Answer a guest's flush only once all its writes are on the array
     ///
     /// What the guest has flushed then outlives a power cut of all hosts, and each flush waits for the array. It can
     /// be switched while the disk is in use.

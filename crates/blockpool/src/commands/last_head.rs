@@ -6,7 +6,7 @@
 use super::Operator;
 use super::contacts::name_of;
 use anyhow::{Context, Result, bail};
-use blockpool_block::{Attachment, DiskId, FolderError, FolderOp, FolderReply, VolumeId};
+use blockpool_block::{Attachment, DiskId, FolderError, FolderOp, FolderReply, SessionId, VolumeId};
 use blockpool_disk::{Head, Tenure, Witness};
 use blockpool_store::Epoch;
 use std::time::Duration;
@@ -86,6 +86,22 @@ impl Operator {
     /// Succeeds once no write of the session that this head names can land on the home volume any more (S13).
     pub(super) async fn fence_home_writer(&self, head: &Head) -> Result<()> {
         let Some(session) = head.home_writer else { return Ok(()) };
+        self.fence_session(session).await
+    }
+
+    /// For a volume that may have been the home of a disk whose every head is lost. A host that is no member may not have
+    /// heard of that, and may still write to it.
+    pub(super) async fn fence_absent_hosts(&self) -> Result<()> {
+        let members = self.contacts.members_now().await?;
+        for host in self.etcd.hosts().await?.iter().filter(|host| !members.contains_key(&host.id)) {
+            for session in self.array.sessions_of(&host.name).await? {
+                self.fence_session(session).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn fence_session(&self, session: SessionId) -> Result<()> {
         if let Ok(Ok(())) = timeout(FENCE_WITHIN, self.array.fence(session)).await {
             return Ok(());
         }

@@ -6,8 +6,8 @@ use crate::runtime::io::Backoff;
 use crate::runtime::signal::Finally;
 use crate::state::disk::Disk;
 use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, DiscardMode, FolderError, FolderOp, FolderResult,
-    Payload, SessionId, Time, Volume,
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, FolderError, FolderOp, FolderResult, Payload,
+    SessionId, Time, Volume,
 };
 use blockpool_store::{HomeOp, Position, Purpose, View};
 use futures::channel::oneshot;
@@ -142,8 +142,7 @@ impl blockpool_store::Io for Array<'_> {
                     .await
             }
             HomeOp::Zero(range) => {
-                let mode = DiscardMode::Zeros;
-                self.paced(1, self.write_home(|session| ArrayOp::Discard { session, volume, range, mode })).await
+                self.paced(1, self.write_home(|session| ArrayOp::Discard { session, volume, range })).await
             }
             HomeOp::Flush => self.write_home(|session| ArrayOp::Flush { session, volume }).await,
         }

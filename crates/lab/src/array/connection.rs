@@ -95,8 +95,8 @@ impl Visitor {
     /// Sessions queue like any request. Managing volumes is free.
     async fn answer(&mut self, command: command::Command) -> Answer {
         use command::Command::{
-            AddManifest, Adopt, Clone, Create, Delete, Fence, FenceAll, Join, ListNotices, NextData, OpenSession,
-            PostNotice, PrepareManifest, ReadManifest, ReadMarker, Release, RemoveManifest, RemoveNotice, WriteMarker,
+            AddManifest, Adopt, Clone, Create, Delete, Fence, Join, ListNotices, NextData, OpenSession, PostNotice,
+            PrepareManifest, ReadManifest, ReadMarker, Release, RemoveManifest, RemoveNotice, WriteMarker,
         };
         let Array { volumes, notices, sessions, budget, meter, .. } = &*self.array;
         if matches!(command, OpenSession | Fence(_)) {
@@ -107,7 +107,6 @@ impl Visitor {
             OpenSession => return Ok(Reply::Session(sessions.open())),
             Join(session) => self.session = Some(session),
             Fence(session) => sessions.fence(session),
-            FenceAll => sessions.fence_all(),
             ReadMarker => return volumes.read_marker().map(Reply::Marker),
             WriteMarker { content, old } => volumes.write_marker(&content, old)?,
             PostNotice { folder, name } => notices.post(&folder, &name)?,

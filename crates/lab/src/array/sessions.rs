@@ -21,10 +21,6 @@ impl Sessions {
         self.0.write().expect("not poisoned").remove(&session);
     }
 
-    pub fn fence_all(&self) {
-        self.0.write().expect("not poisoned").clear();
-    }
-
     /// A plain NBD client has no session, and can't be fenced.
     pub fn unless_fenced<T>(&self, session: Option<SessionId>, change: impl FnOnce() -> T) -> Option<T> {
         let open = self.0.read().expect("not poisoned");

@@ -42,7 +42,11 @@ fn dirty_data_is_discarded_and_never_written_out() {
     assert_same("the new disk", &cluster.connect(1, "vm").read(0, 65536), &[0; 65536]);
     let after_first = bytes_written(&cluster);
     cluster.ok("disk create other --size 64KiB");
-    assert_eq!(after_first - written, bytes_written(&cluster) - after_first, "the deleted disk was still being written");
+    assert_eq!(
+        after_first - written,
+        bytes_written(&cluster) - after_first,
+        "the deleted disk was still being written"
+    );
 }
 
 #[test]
@@ -88,7 +92,10 @@ fn a_command_that_is_killed_at_any_point_leaves_each_disk_whole_or_gone() {
         for (host, name) in ["a", "b"].into_iter().enumerate() {
             // A host may still be carrying the command out, and an attachment decides that race.
             let Ok(attached) = cluster.attach(name, host, &[]) else {
-                assert!(!cluster.ok("disk list --json").contains(&format!("{name:?}")), "{name} is neither whole nor gone");
+                assert!(
+                    !cluster.ok("disk list --json").contains(&format!("{name:?}")),
+                    "{name} is neither whole nor gone"
+                );
                 continue;
             };
             assert_same(name, &cluster.connect(host, name).read(0, content.len()), &content);
@@ -125,7 +132,8 @@ fn a_command_that_wakes_late_spares_the_next_disk_of_that_name() {
 
 /// Does what a delete has done if it is killed before it takes the name. That gives up the disk's writes.
 async fn begin_deleting(cluster: &Cluster, disk: &str) {
-    let owner = cluster.connect_etcd().await.members().await.unwrap().into_iter().find(|it| it.name == "host-0").unwrap();
+    let owner =
+        cluster.connect_etcd().await.members().await.unwrap().into_iter().find(|it| it.name == "host-0").unwrap();
     let host = HostClient::connect(owner.address, &cluster.config().credentials().unwrap()).await.unwrap();
     host.command(cluster.disk_record(disk).unwrap().id, Command::Delete).await.unwrap().unwrap();
 }

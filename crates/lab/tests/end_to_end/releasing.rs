@@ -1,6 +1,8 @@
 //! `disk release` leaves a volume that is the whole disk, or else leaves the disk as it was.
 
-use crate::harness::{Cluster, Held, LAYOUTS, MIB, Run, assert_same, copy_array_folder, program, random_bytes, tool, wait_until};
+use crate::harness::{
+    Cluster, Held, LAYOUTS, MIB, Run, assert_same, copy_array_folder, program, random_bytes, tool, wait_until,
+};
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::Backend;
@@ -83,7 +85,8 @@ fn lose_etcd_and_recover(cluster: &Cluster) {
 fn a_layered_clone_copies_nothing_and_its_release_fills_it_in() {
     let Some((cluster, content)) = with_clone(Backend::Files, "--layered") else { return };
     let used_bytes = || fs::metadata(file_of(&cluster, "vm")).unwrap().blocks() * 512;
-    let in_folder: u64 = cluster.files_of("vm", "").iter().flat_map(|file| file.metadata()).map(|it| it.blocks() * 512).sum();
+    let in_folder: u64 =
+        cluster.files_of("vm", "").iter().flat_map(|file| file.metadata()).map(|it| it.blocks() * 512).sum();
     assert!(in_folder <= 256 << 10 && !file_of(&cluster, "vm").exists(), "{in_folder}");
     cluster.ok("disk create blank --size 1MiB");
     assert_eq!(["vm", "blank"].map(|disk| cluster.disk(disk)["layout"].clone()), ["layered", "plain"]);

@@ -117,7 +117,7 @@ fill() { /usr/bin/python3 -c 'import sys; open(sys.argv[1],"wb").write(bytes([in
 # flip FILE OFFSET: one bit
 flip() { /usr/bin/python3 -c 'import sys; f=open(sys.argv[1],"r+b"); o=int(sys.argv[2]); f.seek(o); b=f.read(1)[0]; f.seek(o); f.write(bytes([b^1]))' "$@"; }
 # snapshot FOLDER: of an array that nothing is writing just now.
-snapshot() { mkdir "$1" && cp --sparse=always "$V"/* "$1" || exit 2; }
+snapshot() { mkdir "$1" && await 30 cp -rL --sparse=always "$V"/* "$1" || exit 2; }
 # put_back SNAPSHOT NAME...: overwrites these files of the array in place, as a NAS does when it reverts to a snapshot
 put_back() { local f; for f in "${@:2}"; do cp --sparse=always "$1/$f" "$V/$f" || exit 2; done; }
 # keep_folder DISK COPY, set_folder DISK COPY: copies a disk's folder, and puts such a copy in its place

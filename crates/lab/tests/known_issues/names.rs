@@ -8,6 +8,7 @@ scripts! {
     lost_manifest_loses_digest, [], Fixed;
     lost_manifest_undoes_durable_flush, [], Fixed;
     adoption_skips_the_fence, [Fuse, Root], Fixed;
+    adoption_without_head_skips_the_fence, [Fuse, Root], Fixed;
     late_delete_on_full_array, [Fuse], Fixed;
     half_made_volume_is_adopted, [Fuse], Fixed;
     import_takes_undrained_volume, [], Fixed;

@@ -80,7 +80,7 @@ impl Volumes {
                 return Ok(ArrayReply::Session(SessionId(self.sessions_opened)));
             }
             ArrayOp::Fence { session } => drop(self.fenced.insert(session)),
-            ArrayOp::Flush { .. } | ArrayOp::ForgetFailedFlush { .. } | ArrayOp::Close { .. } => {}
+            ArrayOp::Flush { .. } | ArrayOp::Close { .. } => {}
         }
         Ok(ArrayReply::Done)
     }

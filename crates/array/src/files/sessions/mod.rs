@@ -130,10 +130,6 @@ impl Sessions {
         Ok(result)
     }
 
-    pub fn forget_failed_flush(&self, session: SessionId, volume: VolumeId) {
-        self.state().unflushable.remove(&(session, volume));
-    }
-
     /// None if the session is not one of this daemon's.
     pub fn fence_own(&self, session: SessionId) -> Option<Result<(), Error>> {
         let (writer, _) = self.state().writer_of(session)?;
@@ -157,19 +153,6 @@ impl Sessions {
             self.state().silent.insert(session, (Instant::now(), signs));
         }
         Ok(answer)
-    }
-
-    /// Gives the last session of each writer that has not confirmed. It still finds the request if it wakes up.
-    pub fn fence_all(&self, directory: &Directory) -> io::Result<Vec<(String, SessionId)>> {
-        let root = &self.root_of(directory)?;
-        let holders = if_present(holder::list(root))?.unwrap_or_default();
-        let ask = &|writer| block_on(fencing::ask(&root.marks(writer), &SystemClock, ALL_SESSIONS - 1, LEAST_GRACE));
-        let answers: Vec<_> = std::thread::scope(|scope| {
-            let threads: Vec<_> = holders.iter().map(|holder| scope.spawn(|| ask(holder.writer))).collect();
-            threads.into_iter().map(|thread| thread.join().expect("asking doesn't panic")).collect()
-        });
-        let unfenced = holders.into_iter().zip(answers).filter(|(_, answer)| !matches!(answer, Ok(Ok(()))));
-        Ok(unfenced.map(|(holder, _)| (holder.host, holder.writer.session(ALL_SESSIONS - 1))).collect())
     }
 
     /// The last session of each writer that has not been cleared away, with its host's name.

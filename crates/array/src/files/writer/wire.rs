@@ -1,7 +1,7 @@
 //! What the daemon and its writer process say to each other. Both are the same build of the same program.
 
 use crate::fencing::WriterId;
-use blockpool_block::{DiscardMode, VolumeId};
+use blockpool_block::VolumeId;
 use rustix::io::retry_on_intr;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
@@ -44,7 +44,6 @@ pub enum Action {
     Discard {
         offset: u64,
         length: u64,
-        mode: DiscardMode,
     },
     Flush,
 }

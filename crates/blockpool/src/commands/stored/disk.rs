@@ -109,7 +109,10 @@ async fn open_folder(
         written_in? > Some(head.epoch.number) || witness.as_ref().is_some_and(|it| it.head.supersedes(head.epoch));
     let (cache, drained, mut doubted) = (page_cache(), witness.and_then(|witness| witness.drained), None);
     let end = loop {
-        ensure!(head.tenure != Tenure::Deleted || tolerance.allows_older, "it has been deleted or released; to take what is left of it, add --allow-older");
+        ensure!(
+            head.tenure != Tenure::Deleted || tolerance.allows_older,
+            "it has been deleted or released; to take what is left of it, add --allow-older"
+        );
         let mut end = store::find_end(&storage, &cache, id, head.epoch, head.base, drained).await;
         if tolerance.allows_older && matches!(end, Err(store::Error::Array(_))) {
             end = store::find_end(&Salvage(&storage), &cache, id, head.epoch, head.base, drained).await;

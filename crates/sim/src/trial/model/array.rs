@@ -133,7 +133,7 @@ impl Array {
             ArrayOp::Write { session, volume, start, blocks } => (session, volume, HomeOp::Write(start, blocks)),
             ArrayOp::Discard { session, volume, range, .. } => (session, volume, HomeOp::Zero(range)),
             ArrayOp::Flush { session, volume } => (session, volume, HomeOp::Flush),
-            ArrayOp::ForgetFailedFlush { .. } | ArrayOp::SaveTrace { .. } => unreachable!("disks don't ask for {op:?}"),
+            ArrayOp::SaveTrace { .. } => unreachable!("disks don't ask for {op:?}"),
         };
         let (_, writes) = self.sessions.get_mut(&session).ok_or(ArrayError::Fenced)?;
         match op {
