@@ -153,9 +153,12 @@ fn lose_names(is_drained: bool) {
         }
     }
     cluster.start_all_hosts().unwrap();
-    for (disk, ..) in &disks {
-        // This alone gives up only what was in memory.
-        _ = cluster.run(&["disk", "reopen", disk, "--accept-data-loss"]);
+    for (disk, lost, ..) in &disks {
+        // A reopen must refuse too. But an open head that has lost all its files is just as if the power had failed
+        // before its first batch, so there only the disk's waiting shows the loss.
+        if is_drained || *lost != Lost::Creates {
+            _ = cluster.run(&["disk", "reopen", disk, "--accept-data-loss"]);
+        }
         if !is_served_as(&cluster, disk, &new) {
             assert_eq!(cluster.disk(disk)["state"], "waiting", "{disk}");
         }

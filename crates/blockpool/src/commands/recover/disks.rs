@@ -1,15 +1,20 @@
 //! What the disks' heads say once the old daemons have left. Nothing here changes a disk.
 
 use super::daemons::Roll;
+use crate::commands::folders::open_closed;
 use crate::commands::heads::Glance;
 use crate::commands::some_of;
 use blockpool_array::Array;
 use blockpool_block::{DiskId, DiskRecord};
 use blockpool_disk::{Head, Tenure, Trouble};
 use futures::{StreamExt, stream};
+use std::time::Duration;
+use tokio::time::timeout;
 
 /// Few enough that an array of 200 ops a second answers about each in time.
 const DISKS_AT_ONCE: usize = 16;
+/// A folder that hangs must not keep all other disks down.
+const OPEN_WITHIN: Duration = Duration::from_secs(10);
 
 pub struct Disks(Vec<Disk>);
 
@@ -75,7 +80,7 @@ impl Disks {
     pub fn summary(&self) -> String {
         let waiting = self.0.iter().filter(|disk| matches!(disk.state, State::Awaited | State::Orphaned));
         match &Vec::from_iter(waiting.map(|disk| &*disk.record.name))[..] {
-            [] => "No disk has lost its last writes.".into(),
+            [] => "No disk waits for a host.".into(),
             names => format!(
                 "These disks wait, since the hosts with their last writes are stuck, silent or gone: {}. If none of those \
                  comes back, give the writes up with `blockpool disk reopen --all --accept-data-loss`.",
@@ -93,15 +98,9 @@ async fn look(array: &Array, record: DiskRecord, roll: &Roll, folder_is_current:
     // Each disk has its own, so that one folder that hangs costs no other disk its answer.
     let glance = Glance::at(array);
     let head = glance.head(record.id).await.unwrap_or_else(|| Err(Trouble::Array("it doesn't answer".into())));
-    let may_overwrite_newer = match &head {
-        Ok(Head { tenure: Tenure::Deleted, .. }) | Err(Trouble::NoFolder) => false,
-        Ok(Head { tenure: Tenure::Closed, needs_upkeep, .. }) => *needs_upkeep,
-        // A folder is put back only while the daemons are stopped, so an old copy names none that still runs.
-        Ok(head) => !head.holders().any(|holder| roll.has_answered(holder)),
-        Err(_) => true,
-    };
+    let is_doubted = !folder_is_current && is_lun(array, &record);
     let state = match &head {
-        _ if may_overwrite_newer && !folder_is_current && is_lun(array, &record) => State::HeldBack,
+        _ if is_doubted && may_overwrite_newer(array, record.id, &head, roll).await => State::HeldBack,
         Err(trouble) => State::Unread(trouble.clone()),
         Ok(Head { tenure: Tenure::Deleted, .. }) => State::HalfRemoved,
         Ok(Head { tenure: Tenure::Closed, .. }) => State::Whole,
@@ -110,6 +109,18 @@ async fn look(array: &Array, record: DiskRecord, roll: &Roll, folder_is_current:
         Ok(_) => State::Orphaned,
     };
     Disk { record, head: head.ok(), state }
+}
+
+async fn may_overwrite_newer(array: &Array, disk: DiskId, head: &Result<Head, Trouble>, roll: &Roll) -> bool {
+    match head {
+        Ok(Head { tenure: Tenure::Deleted, .. }) | Err(Trouble::NoFolder) => false,
+        Ok(head @ Head { tenure: Tenure::Closed, .. }) => {
+            !matches!(timeout(OPEN_WITHIN, open_closed(array, disk, head)).await, Ok(Ok(view)) if view.is_written_back())
+        }
+        // A folder is put back only while the daemons are stopped, so an old copy names none that still runs.
+        Ok(head) => !head.holders().any(|holder| roll.has_answered(holder)),
+        Err(_) => true,
+    }
 }
 
 pub fn is_lun(array: &Array, record: &DiskRecord) -> bool {

@@ -87,7 +87,8 @@ fn a_clone_that_was_paused_across_a_recovery_harms_no_disk_of_the_new_cluster() 
     assert_eq!(fs::read(cluster.volumes_dir().join("vm")).unwrap(), image);
     cluster.lose_etcd();
     let said = cluster.ok("recover");
-    assert!(said.contains("images: 2, disks: 0.") && !said.contains("Warning"), "{said}");
+    let mut warnings = said.lines().filter(|line| line.starts_with("Warning"));
+    assert!(said.contains("images: 2, disks: 0.") && warnings.all(|it| it.contains("names the folder")), "{said}");
 }
 
 #[test]

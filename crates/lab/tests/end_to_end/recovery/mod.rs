@@ -15,7 +15,7 @@ use std::thread::JoinHandle;
 
 const REOPEN: &str = "disk reopen --all --accept-data-loss";
 const ALL_LEFT: &str = "Daemons that have left in order: 3 of 3.";
-const NONE_WAITS: &str = "No disk has lost its last writes.";
+const NONE_WAITS: &str = "No disk waits for a host.";
 
 /// No timer logs a write here, so whatever reaches the array was asked for.
 fn never_logging(backend: Backend) -> Cluster {

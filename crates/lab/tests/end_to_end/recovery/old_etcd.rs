@@ -111,7 +111,7 @@ fn a_copy_does_not_get_a_deleted_disk_served() {
     cluster.kill_all_hosts().unwrap();
     put_copy_back(&cluster);
     cluster.start_all_hosts().unwrap();
-    assert!(!cluster.is_exported(1, "vm"));
+    assert!(!tool("timeout").args(["3", "nbdcopy", &cluster.uri(1, "vm"), "null:"]).start().finish().status.success());
     cluster.ok("disk delete vm");
 }
 

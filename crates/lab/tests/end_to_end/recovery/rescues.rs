@@ -312,7 +312,7 @@ fn a_disk_without_a_manifest_keeps_its_rescue_file() {
 
     let snapshot = cluster.path("snapshot");
     copy_array_folder(&folder, &snapshot);
-    cluster.ok(&format!("disk restore {identity} --from {snapshot} --as again"));
+    cluster.ok(&format!("disk restore vm --identity {identity} --from {snapshot} --as again"));
     assert!(cluster.connect(1, "again").read(0, MIB) == content(), "the new disk lacks the rescued writes");
 
     fs::write(&manifest, sound).unwrap();
