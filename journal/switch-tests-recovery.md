@@ -22,7 +22,7 @@ R35 refused an etcd that had gone back. That refusal is gone, so its tests now d
 | hung-lun-log-blocks-recover | P48 | ported | The folder hangs |
 | unanswered-write-returns-after-a-move | P16 | ported | The folder refuses writes. The write's blocks differ, since equal ones go by fingerprint |
 | failed-write-stops-logging-without-etcd, failed-flush-stops-logging-without-etcd, last-batch-gets-no-note-without-etcd | P35 | ported | The fault is in a segment |
-| holed-mirror-beats-owner, orphaned-mirror-is-never-logged | P14, P35 | ported, the second closed | A shim holds the batch, since the writer process no longer logs. In the first it is let go before the recovery |
+| holed-mirror-beats-owner, orphaned-mirror-is-never-logged | P14, P35 | ported, the second closed | A shim holds the batch, since the writer process no longer logs. In the first it is let go before the recovery, and the new peer is not cut off between the writes, since it must now take the whole log before any is acknowledged |
 | half-moved-disk-is-never-logged | P35 | ported, closed | The move is held at its rename |
 | posted-disk-waits-for-redo-log | P45 | ported, closed | The segments fail |
 | paused-owner-waits-for-etcd | P44 | ported, closed | The pause is its 7 s, with no further wait for a saved file. P44 now excepts an owner that is silent for 10 s |

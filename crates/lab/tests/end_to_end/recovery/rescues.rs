@@ -146,10 +146,10 @@ fn a_dead_owners_peer_saves_its_writes_and_they_outlast_a_second_loss_of_etcd() 
 fn a_daemon_that_answers_is_never_abandoned() {
     let Some(cluster) = on_mount() else { return };
     let peer = lose_etcd_and_the_owner(&cluster);
-    // It has answered by then, and will find no room for its rescue file.
-    let held = Held::when(&cluster, ABANDON, |change| change.contains("marker.draft-"));
-    cluster.break_mount(MountFault::Full, Scope::mount(Node::Host(peer))).unwrap();
-    let said = held.resume().succeeds();
+    // It has room for its answer, and none for its rescue file.
+    let disks = Scope { volume: Some("_blockpool-disks".into()), ..Scope::mount(Node::Host(peer)) };
+    cluster.break_mount(MountFault::Full, disks).unwrap();
+    let said = cluster.ok(ABANDON);
     assert!(said.contains(&format!("has yet to take the writes of host-{peer}")), "{said}");
     cluster.restart(Node::Host(0)).unwrap();
     _ = cluster.run(&Vec::from_iter(REOPEN.split(' ')));
@@ -289,6 +289,10 @@ fn a_rescue_file_is_given_up_only_if_it_is_damaged() {
 fn a_bad_bit_in_a_rescue_files_header_costs_nothing() {
     let cluster = never_logging(Backend::Files);
     for file in rescue(&cluster, true) {
+        // Blocks are stored once, and the map twice.
+        if file.extension().is_some_and(|it| it == "data" || it == "map2") {
+            continue;
+        }
         let mut bytes = fs::read(&file).unwrap();
         bytes.get_mut(20).into_iter().for_each(|byte| *byte ^= 1);
         fs::write(file, bytes).unwrap();
