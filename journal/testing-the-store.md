@@ -38,6 +38,9 @@ The load is 400 MiB on a simulated array that needs 32 s for it, in batches of a
 So this is a trade. An array that loses fewer than 16 writes in a row of one batch or write-back, and then carries on, may go unnoticed until those blocks are read. Their reads then fail, and give no wrong bytes.
 A checkpoint takes three more ops. A job's files take one more for each MiB, and a write-back one for every 16 writes. The counts in [write-once-store.md](write-once-store.md) are from before this.
 
+That choice was overturned at the switch, since it left a known way to lose data. Each write is now read back, and the setting is gone. A stream takes 5% longer, and writing scattered blocks back takes two ops for each in place of one.
+With one in 16, `write_back_notices_a_lost_stretch…` fails once the stretch is a single write.
+
 ## What held
 
 These were read and not run, beyond the tests that were there.

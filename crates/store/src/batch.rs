@@ -176,12 +176,11 @@ impl Draft {
         before: Option<Position>,
         settings: &Settings,
     ) -> Result<Batch> {
-        let Settings { write_bytes, writes_per_sample, .. } = *settings;
         let (position, frame) = (preamble.position, self.frame(preamble));
         let (file, offset) = (FileId::of(position), position.bytes().start);
         let data = self.data.drain(..).chain([padding(self.data_bytes)]);
         let parts = frame.iter().cloned().chain(data).chain(frame.iter().rev().cloned());
-        let writes = Write::split(offset, parts, write_bytes);
+        let writes = Write::split(offset, parts, settings.write_bytes);
         let (first, rest) = writes.split_at(1);
         let (middle, last) = rest.split_at(rest.len().saturating_sub(1));
 
@@ -199,11 +198,11 @@ impl Draft {
         }
         if !planted!(NoReadBack) {
             read_back(files, before, position).await?;
-            let sampled = rest.chunks_exact(writes_per_sample.max(1).into()).filter_map(<[Write]>::last);
-            files.compare(file, &sampled.map(Write::sample).collect::<Vec<_>>()).await?;
+            // An array that has gone back meanwhile may have lost any one of them (D2).
+            files.compare(file, &rest.iter().map(Write::sample).collect::<Vec<_>>()).await?;
         }
         if !matches!(self.header.body, Body::Batch(_)) && !planted!(CheckpointInOneFile) {
-            write_apart(files, position, &Write::split(0, frame, write_bytes)).await?;
+            write_apart(files, position, &Write::split(0, frame, settings.write_bytes)).await?;
         }
         Ok(Batch::new(preamble, self.header).expect("a batch's own contents make sense"))
     }

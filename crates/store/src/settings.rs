@@ -8,9 +8,6 @@ pub struct Settings {
     pub codec: Codec,
     /// The longest write that is asked for. It is rounded down to whole blocks.
     pub write_bytes: u32,
-    /// A batch reads a block back from one write in so many (D2). An array that loses fewer in a row and then carries
-    /// on may go unnoticed. At 1, a stream takes 5% longer (journal/testing-the-store.md).
-    pub writes_per_sample: u8,
     /// A segment takes no more once it is this long.
     pub segment_bytes: u32,
     /// The longest page of the map.
@@ -32,7 +29,6 @@ impl Default for Settings {
         Settings {
             codec: Codec::Zstd,
             write_bytes: 1 << 20,
-            writes_per_sample: 16,
             segment_bytes: 64 << 20,
             page_bytes: u16::MAX,
             checkpoint_batches: 32,
@@ -50,7 +46,6 @@ impl Settings {
         Settings {
             codec: Codec::Raw,
             write_bytes: 16 << 10,
-            writes_per_sample: 1,
             segment_bytes: 64 << 10,
             page_bytes: 256,
             checkpoint_batches: 3,

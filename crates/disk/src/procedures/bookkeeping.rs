@@ -7,8 +7,8 @@ use crate::state::marks::Marks;
 use blockpool_store::Epoch;
 use std::time::Duration;
 
-/// D3 allows 10 s, and the array needs some of that.
-const RECORD_WITHIN: Duration = Duration::from_secs(8);
+/// A batch comes 5 s after its first write, and the loss of a write that is 10 s old must be noticed (P30).
+const RECORD_WITHIN: Duration = Duration::from_secs(4);
 
 fn marks(state: &State) -> Option<&Marks> {
     state.serving()?.marks.as_ref()

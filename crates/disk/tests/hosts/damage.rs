@@ -128,3 +128,51 @@ fn a_revert_whose_snapshot_is_lost_meanwhile_ends_and_leaves_the_content() {
     rig.command(0, disk, Command::Drain).unwrap();
     rig.assert_written(client, 0, 8);
 }
+
+/// Whether a reopen after a power cut says so if the disk's last segments are gone.
+fn loss_is_reported(rig: &Rig, disk: DiskId, kept: &FileName) -> bool {
+    let mut rig = rig.after_power_cut();
+    let later = rig.array.files(Folder::Disk(disk)).into_iter().filter(|name| name.ends_with(".log") && name > kept);
+    later.for_each(|name| rig.array.set_file(Folder::Disk(disk), &name, None));
+    match rig.command(0, disk, Command::Survey) {
+        Ok(Outcome::Prospect(prospect)) => prospect.lost.is_some() || prospect.unreadable_blocks > 0,
+        refusal => matches!(refusal, Err(CommandError::Waits(Trouble::Damaged(_)))),
+    }
+}
+
+#[test]
+fn the_last_segments_of_a_busy_disk_are_not_lost_without_a_word() {
+    // The second load fills the host's buffers.
+    for blocks in [1, 1000] {
+        let mut rig = Rig::new(2, 16 << 20, 200);
+        let disk = rig.create();
+        let (client, before) = (rig.attach(0, disk), last_segment(&rig, disk));
+        rig.faults.etcd_calls_left = Some(0);
+        for step in 0..100 {
+            rig.submit(client, crate::guests::write_of(step * blocks, blocks));
+            rig.run_millis(100);
+        }
+        assert!(loss_is_reported(&rig, disk, &before), "{blocks} blocks at a time");
+    }
+}
+
+#[test]
+fn what_a_flush_has_confirmed_is_not_lost_without_a_word() {
+    for (durable_flush, moves) in [(false, false), (true, false), (true, true)] {
+        let mut rig = Rig::of(3);
+        let disk = rig.create();
+        let switches = blockpool_disk::Switches { durable_flush, write_through: !durable_flush };
+        rig.command(0, disk, Command::Switch { switches, seen: 1 }).unwrap();
+        let (mut client, before) = (rig.attach(0, disk), last_segment(&rig, disk));
+        rig.write(client, 0, 4);
+        if moves {
+            rig.run(6);
+            client = rig.attach(1, disk);
+        }
+        rig.faults.etcd_calls_left = Some(0);
+        if durable_flush {
+            rig.ask(client, blockpool_disk::Request::Flush);
+        }
+        assert!(loss_is_reported(&rig, disk, &before));
+    }
+}

@@ -2,7 +2,7 @@
 
 use crate::MIB_BLOCKS;
 use crate::rig::Rig;
-use blockpool_block::{FileName, Folder};
+use blockpool_block::{ArrayError, FileName, Folder};
 use blockpool_disk::Command;
 use std::time::Duration;
 
@@ -70,4 +70,33 @@ fn a_cleaning_whose_commit_meets_a_full_array_needs_only_room_for_the_commit() {
     rig.run_for(Duration::from_secs(10));
     assert!(rig.array.used_bytes() < used - (256 << 20));
     rig.assert_written(client, 32 * MIB_BLOCKS, 32 * 16);
+}
+
+#[test]
+fn a_plain_disk_whose_segments_have_filled_the_array_is_still_drained() {
+    // Its segments take 384 MiB. They hold six versions of the same blocks, or only new ones.
+    for live_mib in [64, 384] {
+        let mut rig = Rig::of(2);
+        let (disk, capacity) = (rig.create_plain(), 480 << 20);
+        rig.array.set_capacity(Some(capacity));
+        rig.fail(ArrayError::Refused("not now".into()), |it| it.is_home && it.is_write);
+        let client = rig.attach(0, disk);
+        (0..384).for_each(|mib| _ = rig.write(client, mib % live_mib * MIB_BLOCKS, MIB_BLOCKS));
+        rig.run(10);
+        let (drain, began) = (rig.begin(0, disk, Command::Drain), rig.now);
+        let mib_at_home = |rig: &Rig| rig.at_home(disk, (0..live_mib).map(|mib| mib * MIB_BLOCKS)) as u64;
+        while !rig.finished.contains_key(&drain) {
+            // The volume takes its room from the same array.
+            let left = capacity - (mib_at_home(&rig) << 20);
+            rig.array.set_capacity(Some(left));
+            if rig.array.used_bytes() >= left {
+                rig.fill_array()
+            } else {
+                rig.mend_array()
+            }
+            rig.run_millis(10);
+            assert!(rig.now.since(began).as_secs() < 300, "the segments have filled the array");
+        }
+        assert!(rig.finish(drain).is_ok() && mib_at_home(&rig) == live_mib);
+    }
 }

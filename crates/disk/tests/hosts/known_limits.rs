@@ -85,3 +85,19 @@ fn a_disk_with_a_lost_snapshot_still_deletes_what_it_has_discarded() {
     assert!(rig.array.used_bytes() < 1 << 20);
     assert!(used < 1 << 20, "a snapshot that can't be opened keeps all files from being deleted");
 }
+
+#[test]
+#[should_panic(expected = "the disk waits for a reopen")]
+fn hosts_end_without_etcd_on_a_full_array_and_leave_a_disk_that_needs_no_reopen() {
+    let mut rig = Rig::of(2);
+    let disk = rig.create_plain();
+    let client = rig.attach(0, disk);
+    rig.write(client, 0, 20);
+    rig.run(60);
+    rig.faults.etcd_calls_left = Some(0);
+    rig.fill_array();
+    (0..2).for_each(|host| rig.leave(host));
+    rig.run(30);
+    assert!(rig.outlives_power_cut_and_reopen(disk, 20));
+    assert!(rig.left.len() == 2 && rig.outlives_power_cut(disk, 20), "the disk waits for a reopen");
+}

@@ -58,8 +58,8 @@ fn a_writer_that_outruns_the_array_is_slowed_and_never_stalls() {
     let longest = (0..400 * 16).map(|index| rig.write(client, index * 16, 16)).max().unwrap();
     assert!(show("longest stall", longest) < Duration::from_secs(2));
     rig.command(0, disk, Command::Drain).unwrap();
-    // The array needs 32 s for 400 MiB.
-    assert!(show("400 MiB", rig.now.since(began)) < Duration::from_secs(42));
+    // The array needs 32 s for 400 MiB, and 2 s to read a block of each write back.
+    assert!(show("400 MiB", rig.now.since(began)) < Duration::from_secs(44));
     rig.assert_written(client, 100 * MIB_BLOCKS, 4 * MIB_BLOCKS);
 }
 

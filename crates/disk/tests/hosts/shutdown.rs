@@ -7,9 +7,9 @@ use blockpool_disk::{Command, Trouble};
 use std::ops::Range;
 use std::time::Duration;
 
-pub const BLOCKS: u64 = 20;
+const BLOCKS: u64 = 20;
 
-pub fn slow_rig(hosts: usize) -> Rig {
+fn slow_rig(hosts: usize) -> Rig {
     let mut rig = Rig::with_memory(&vec![64 << 20; hosts]);
     rig.faults.network = Some(Box::new(|_, _, now| now + Duration::from_millis(10)));
     rig.array_latency = Duration::from_millis(30);
@@ -17,7 +17,7 @@ pub fn slow_rig(hosts: usize) -> Rig {
 }
 
 /// Returns once the writes are acknowledged.
-pub fn write_on(rig: &mut Rig, host: usize, disk: DiskId, blocks: Range<u64>) -> Client {
+fn write_on(rig: &mut Rig, host: usize, disk: DiskId, blocks: Range<u64>) -> Client {
     let client = rig.start(host, disk);
     assert!(rig.write(client, blocks.start, blocks.end - blocks.start) < Duration::from_secs(10));
     client

@@ -8,7 +8,7 @@ use super::edit::{Edit, Finding, closed_segments};
 use crate::blocks;
 use crate::checkpoint::{Checkpoint, Segment};
 use crate::error::{Error, Result};
-use crate::extent::Extent;
+use crate::extent::{Extent, Slot};
 use crate::file::FileId;
 use crate::io::Io;
 use crate::map::{LayerBuilder, Map};
@@ -45,7 +45,7 @@ pub(crate) fn is_due(checkpoint: &Checkpoint, settings: &Settings) -> bool {
 pub(super) async fn clean<I: Io>(output: &Output<'_, I>, view: &View) -> Result<Edit> {
     let (checkpoint, settings) = (&view.0.checkpoint, &output.settings);
     let map = Map::of_layers(&checkpoint.layers, &view.0.map.cache);
-    let live = live_bytes(output, &map).await?;
+    let live = sum_by_segment(output, &map, |slot| slot.encoding.bytes().max(1).into()).await?;
     let live_in = |segment: &Segment| live.get(&segment.file).copied().unwrap_or(0);
     // Cleaning a segment that a snapshot needs frees nothing, and the bound leaves those out.
     let pinned = view.snapshots_files(output.files).await?;
@@ -115,11 +115,16 @@ async fn keep_those_that_fit<I: Io>(
     }
 }
 
-async fn live_bytes<I: Io>(output: &Output<'_, I>, map: &Map) -> Result<blockpool_block::Map<FileId, u64>> {
+/// Adds up the sizes of each segment's live blocks.
+pub(super) async fn sum_by_segment<I: Io>(
+    output: &Output<'_, I>,
+    map: &Map,
+    size: impl Fn(&Slot) -> u64,
+) -> Result<blockpool_block::Map<FileId, u64>> {
     let (mut live, mut scan) = (blockpool_block::Map::default(), map.scan(0..BlockAddr::MAX));
     while let Some(extents) = scan.next_written(output.files).await? {
         for slot in extents.iter().filter_map(|extent| extent.content.slot()) {
-            *live.entry(slot.file).or_default() += u64::from(slot.encoding.bytes().max(1));
+            *live.entry(slot.file).or_default() += size(&slot);
         }
     }
     Ok(live)

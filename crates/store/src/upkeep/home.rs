@@ -1,5 +1,6 @@
 //! A plain disk's home volume: writing blocks back to it (S13), and fingerprinting one that was adopted (D13).
 
+use super::clean::sum_by_segment;
 use super::edit::{Edit, Finding, closed_segments};
 use crate::blocks::{self, HOME_BLOCKS};
 use crate::description::Home;
@@ -11,20 +12,20 @@ use crate::io::{HomeOp, Io};
 use crate::map::{LayerBuilder, Map};
 use crate::output::Output;
 use crate::view::View;
-use blockpool_block::{Block, BlockAddr, Set, Volume};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, FolderOp, FolderReply, Set, Volume};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// After its flush a write-back is sampled at its first block, and at its last few groups' last ones.
 const SAMPLES: usize = 4;
 
-/// Before that, one write in so many is read back. A volume that goes back meanwhile loses a stretch of them (D13).
-const WRITES_PER_SAMPLE: usize = 16;
-
 /// One job fingerprints this many groups of blocks, which is 1 GiB. Other upkeep can run between two such jobs.
 const GROUPS_TO_FINGERPRINT: u64 = 16;
 
 /// Rewrites the layers from the oldest that isn't all at home, so that they point there.
+///
+/// The volume may need room for each block while the segments still have theirs. If the array lacks that much, only the
+/// oldest segments are emptied, which makes room for the next round.
 pub(super) async fn write_back<I: Io>(output: &Output<'_, I>, view: &View, home: &Home) -> Result<Edit> {
     let (files, volume, layers) = (output.files, &home.volume, &view.0.checkpoint.layers);
     let replaced = layers.iter().take_while(|layer| layer.is_at_home).count()..layers.len();
@@ -32,9 +33,14 @@ pub(super) async fn write_back<I: Io>(output: &Output<'_, I>, view: &View, home:
     let earlier = earlier_sample(files, view).await;
     compare(files, volume, earlier.as_slice()).await?;
 
+    let entries = layers[replaced.clone()].iter().map(|layer| layer.entries).sum();
+    let only = segments_that_fit(output, view, &map, entries).await?;
     let (mut scan, mut layer) = (map.scan(0..BlockAddr::MAX), LayerBuilder::new(output, None));
     let mut pass = Pass { files, volume, samples: Vec::new(), kept: Set::default(), failure: None, has_written: false };
-    while let Some(extents) = scan.next_written(files).await? {
+    while let Some(mut extents) = scan.next_written(files).await? {
+        if let Some(only) = &only {
+            extents.retain(|extent| extent.content.slot().is_some_and(|slot| only.contains(&slot.file)));
+        }
         if extents.last().is_some_and(|last| last.range.end > view.description().blocks()) {
             return Error::refused("the map has blocks beyond the disk's end, which can't be written back");
         }
@@ -49,17 +55,46 @@ pub(super) async fn write_back<I: Io>(output: &Output<'_, I>, view: &View, home:
         files.io.home(volume, HomeOp::Flush, files.purpose).await?;
     }
     // If the array goes back after the last samples, it loses this layer, and the commit notices that.
-    let layer = layer.finish().await?.map(Arc::new);
+    let layer = layer.finish().await?;
     compare(files, volume, &[earlier.as_slice(), &pass.samples].concat()).await?;
 
+    if let Some(only) = only {
+        return Ok(Edit { dropped: &only - &pass.kept, ..Edit::on_top(view, layer) });
+    }
     let samples = pass.samples.iter().chain(&earlier).map(|sample| sample.range.start).take(SAMPLES).collect();
     Ok(Edit {
         replaced,
-        layer,
+        layer: layer.map(Arc::new),
         dropped: closed_segments(view).map(|segment| segment.file).filter(|file| !pass.kept.contains(file)).collect(),
         added: Vec::new(),
         finding: Some(Finding::HomeSamples(samples)),
     })
+}
+
+/// The oldest segments whose live blocks take half of the array's free room, and at least one. None stands for all.
+async fn segments_that_fit<I: Io>(
+    output: &Output<'_, I>,
+    view: &View,
+    map: &Map,
+    entries: u64,
+) -> Result<Option<Set<FileId>>> {
+    let (files, mut segments) = (output.files, Vec::from_iter(closed_segments(view)));
+    if segments.is_empty() {
+        return Ok(None);
+    }
+    let Ok(FolderReply::Room(room)) = files.io.folder(FolderOp::Room, files.purpose).await else { return Ok(None) };
+    let room_blocks = room.free_bytes / 2 / BLOCK_BYTES as u64;
+    if entries <= room_blocks {
+        return Ok(None);
+    }
+    let (live, mut blocks) = (sum_by_segment(output, map, |_| 1).await?, 0);
+    segments.sort_by_key(|segment| segment.born);
+    let fitting = segments.iter().map(|segment| segment.file).take_while(|file| {
+        let before = blocks;
+        blocks += live.get(file).copied().unwrap_or(0);
+        before == 0 || blocks <= room_blocks
+    });
+    Ok(Some(fitting.collect()))
 }
 
 /// A block of the pass before that hasn't been written since. It shows a volume that has gone back.
@@ -126,19 +161,26 @@ impl<I: Io> Pass<'_, I> {
             self.samples.remove(1);
         }
         self.has_written |= !ops.is_empty();
-        let results = side_by_side(ops.into_iter().map(|op| self.files.io.home(self.volume, op, self.files.purpose)));
-        results.await.into_iter().try_for_each(|result| result.map(drop))?;
+        // The last write lands last, so its sample stands for the whole group from then on.
+        let last = ops.split_off(ops.iter().rposition(|op| matches!(op, HomeOp::Write(..))).unwrap_or(0));
+        for ops in [ops, last] {
+            let results =
+                side_by_side(ops.into_iter().map(|op| self.files.io.home(self.volume, op, self.files.purpose)));
+            results.await.into_iter().try_for_each(|result| result.map(drop))?;
+        }
         compare(self.files, self.volume, &[before.as_slice(), &written].concat()).await?;
         Ok(after)
     }
 }
 
+/// One of each write, since a volume that goes back meanwhile may lose any of them (D13).
 fn samples_of(ops: &[HomeOp]) -> Vec<Extent> {
-    let first_blocks = ops.iter().filter_map(|op| match op {
-        HomeOp::Write(start, run) => Some(Extent::one(*start, Content::at_home(run[0].fingerprint()))),
-        _ => None,
-    });
-    first_blocks.step_by(WRITES_PER_SAMPLE).collect()
+    ops.iter()
+        .filter_map(|op| match op {
+            HomeOp::Write(start, run) => Some(Extent::one(*start, Content::at_home(run[0].fingerprint()))),
+            _ => None,
+        })
+        .collect()
 }
 
 fn push_write(ops: &mut Vec<HomeOp>, address: BlockAddr, block: Block) {

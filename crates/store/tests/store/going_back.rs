@@ -110,7 +110,7 @@ fn write_back_notices_a_lost_stretch_among_many_small_writes() {
     disk.checkpoint();
     for to in 20..100 {
         let (job, array) = (disk.writer.upkeep(disk.position(), true).unwrap(), disk.array.fork());
-        let result = going_back(&array, to + 16, to, |tick| block_on(job.run(&Ticking(&array, tick))).map(drop));
+        let result = going_back(&array, to + 1, to, |tick| block_on(job.run(&Ticking(&array, tick))).map(drop));
         assert!(matches!(result, Some(Err(Error::HomeDiffers(_)))), "back to op {to}: {result:?}");
     }
 }
