@@ -9,6 +9,7 @@ use crate::file::FileId;
 use crate::files::Files;
 use crate::io::{Io, Purpose};
 use crate::map::{Map, PageCache, Source, damaged_copies};
+use crate::named::Named;
 use crate::view::View;
 use blockpool_block::{BlockAddr, BlockRange, FileName};
 use std::collections::{BTreeSet, VecDeque};
@@ -75,9 +76,13 @@ pub async fn check(io: &impl Io, view: &View) -> Result<Report> {
     files.list().await.map(|_| report)
 }
 
-/// Whether the blocks of the batches since the last checkpoint can be read. Unlike [`check`], this takes a bounded time.
+/// Whether the last checkpoint's files have their lengths, and the blocks of the batches since can be read. Unlike
+/// [`check`], this is quick however large the disk.
 pub async fn is_tail_sound(io: &impl Io, view: &View) -> bool {
     let files = view.files(io, Purpose::Upkeep);
+    if Named::confirm_all(files, &Named::all(&view.0.checkpoint.layers, &view.0.checkpoint.segments)).await.is_err() {
+        return false;
+    }
     let map = Map { sources: view.0.map.batches().cloned().map(Source::Batches).collect(), cache: PageCache::new(0) };
     let mut scan = map.scan(0..view.description().blocks());
     while let Some(mut located) = scan.next(files).await {
