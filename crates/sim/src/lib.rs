@@ -3,6 +3,8 @@
 //! A `trial` runs guests and faults on a few small hosts, and checks the promises. The rest measures speed on a `site`
 //! of real sizes: `storm` plays the lab's loads, `burst` shows the pacing, and `scale` counts each host's costs.
 
+#[cfg(test)]
+mod ages;
 pub mod burst;
 mod queue;
 pub mod scale;

@@ -1,31 +1,12 @@
-//! Destage under a tenfold overload. Time is virtual, so the figures are the same on every machine.
-//!
-//! Writers must get equal shares of the array's ops. Once every backlog is full, which little memory brings about
-//! soon, that means equal numbers of writes. Before then it doesn't: each host has its own room for a backlog, and a write
-//! that finds room needs only a sixteenth of an op, to be logged.
+//! Logging under a tenfold overload. Time is virtual, so the figures are the same on every machine.
 
 use blockpool_sim::burst::{Burst, Figures};
 use clap::Parser;
-use std::sync::LazyLock;
 
-/// Two tests share each of these runs.
-static FEW_AND_MANY_WRITERS: LazyLock<[Figures; 2]> =
-    LazyLock::new(|| ["--memory-mib 64 --seconds 40", "--memory-mib 64 --seconds 40 --jitter"].map(burst));
-static FEW_OPS_FOR_EACH_HOST: LazyLock<Figures> =
-    LazyLock::new(|| burst("--hosts 120 --memory-mib 16 --writers 240 --seconds 80"));
+const FEW_OPS_FOR_EACH_HOST: &str = "--hosts 120 --memory-mib 16 --writers 240 --seconds 80";
 
 fn burst(options: &str) -> Figures {
     Burst::parse_from(format!("burst {options}").split(' ')).measure().unwrap()
-}
-
-/// Writers may differ in what they write only because their hosts have run out of room at different times.
-/// The floors under the writes themselves are what the system reaches, and are below the aims of 0.9 and 0.95.
-fn assert_fair_while_backlogs_fill(figures: &Figures, least_index: f64, (least_fairness, least_share): (f64, f64)) {
-    assert!(figures.fairness > least_fairness && figures.least_share >= least_share, "{figures:?}");
-    assert!(figures.fairness_at_array > least_index, "{figures:?}");
-    assert!(figures.fairness_among_like_hosts > least_index, "{figures:?}");
-    // The room for entries stands for 5.3 times a host's memory, and writers may be slowed from 60% of it.
-    assert!(figures.least_backlog_where_slowed > 3.2, "{figures:?}");
 }
 
 #[test]
@@ -37,35 +18,32 @@ fn hosts_with_few_and_many_writers_fill_the_array_equally_and_leave_room_for_rea
 }
 
 #[test]
-fn hosts_with_few_and_many_writers_share_the_array_equally_while_backlogs_fill() {
-    for figures in &*FEW_AND_MANY_WRITERS {
-        assert!(figures.array_busy > 0.9 && figures.read_p99_ms < 18.0, "{figures:?}");
-        assert_fair_while_backlogs_fill(figures, 0.9, (0.8, 2.5));
-    }
-}
-
-/// A known issue: hosts with few writers have room for longer.
-#[test]
-#[should_panic(expected = "misses the aim")]
 fn writers_on_hosts_with_few_and_many_write_equally_much_while_backlogs_fill() {
-    for figures in &*FEW_AND_MANY_WRITERS {
-        assert!(figures.fairness > 0.9, "fairness misses the aim: {figures:?}");
+    for options in ["--memory-mib 64 --seconds 40", "--memory-mib 64 --seconds 40 --jitter"] {
+        let figures = burst(options);
+        assert!(figures.array_busy > 0.9 && figures.read_p99_ms < 18.0, "{figures:?}");
+        assert!(
+            figures.fairness > 0.9 && figures.fairness_among_like_hosts > 0.9 && figures.least_share >= 2.5,
+            "{figures:?}"
+        );
     }
 }
 
 #[test]
-fn hosts_that_each_get_few_ops_share_the_array_equally_while_backlogs_fill() {
-    let figures = &*FEW_OPS_FOR_EACH_HOST;
-    assert!(figures.array_busy > 0.9, "{figures:?}");
-    assert_fair_while_backlogs_fill(figures, 0.95, (0.73, 1.85));
+fn hosts_that_each_get_few_ops_share_the_array_while_backlogs_fill() {
+    let figures = burst(FEW_OPS_FOR_EACH_HOST);
+    assert!(figures.array_busy > 0.9 && figures.least_share >= 1.85, "{figures:?}");
+    assert!(figures.fairness > 0.9 && figures.fairness_among_like_hosts > 0.95, "{figures:?}");
 }
 
-/// The same known issue.
+/// A known issue.
 #[test]
 #[should_panic(expected = "misses the aim")]
 fn writers_on_hosts_that_each_get_few_ops_write_equally_much_while_backlogs_fill() {
-    let figures = &*FEW_OPS_FOR_EACH_HOST;
-    assert!(figures.fairness > 0.95, "fairness misses the aim: {figures:?}");
+    for seed in 0..4 {
+        let figures = burst(&format!("{FEW_OPS_FOR_EACH_HOST} --seed {seed}"));
+        assert!(figures.fairness > 0.95, "fairness misses the aim: {figures:?}");
+    }
 }
 
 #[test]
@@ -76,8 +54,10 @@ fn pacing_converges_with_more_hosts_than_the_array_has_room_for_requests() {
 
 #[test]
 fn an_arrays_own_jitter_is_not_taken_for_a_queue() {
-    let figures = burst("--hosts 3 --writers 1 --jitter --array-latency-ms 15 --seconds 20");
-    assert!(figures.array_busy > 0.7, "{figures:?}");
+    let options = "--hosts 3 --writers 1 --array-latency-ms 15 --seconds 20";
+    let [steady, jittery] = [options, &format!("{options} --jitter")].map(burst);
+    // One disk's batches follow each other, and so can't fill the array.
+    assert!(jittery.least_share > (0.7 * steady.least_share).max(0.7), "{steady:?} {jittery:?}");
 }
 
 #[test]

@@ -167,6 +167,9 @@ impl Write {
             let taken = &part[part.len().saturating_sub(lacking)..];
             block[lacking - taken.len()..lacking].copy_from_slice(taken);
             lacking -= taken.len();
+            if lacking == 0 {
+                break;
+            }
         }
         let length: usize = self.payload.iter().map(Payload::length).sum();
         Sample { offset: self.offset + (length - BLOCK_BYTES) as u64, hash: blake3::hash(&block) }

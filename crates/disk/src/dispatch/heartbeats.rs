@@ -87,7 +87,9 @@ impl Heartbeats {
 
         let (admission, pacer) = (&mut *shared.admission.borrow_mut(), &mut *shared.pacer.borrow_mut());
         admission.tick(!pacer.batches.is_empty());
-        pacer.slowed_writers = admission.slowed_writers();
+        admission.paced_ops_per_second = pacer.ops_per_second(io.now());
+        pacer.writers = admission.pressed_writers(&shared.memory);
+        pacer.late_shares.retain(|host, _| shared.accounts.borrow().knows(*host));
         pacer.forget_hung(io.now());
         shared.memory.store.set_log_overhead_bytes(shared.memory.entry_bytes() + shared.pages.used_bytes());
         shared.touch_throttled();
@@ -107,12 +109,13 @@ impl Heartbeats {
         peers.keep_reports(|host| links.contains_key(&host));
         peers.detector.keep_only(now, |host| links.contains_key(&host) || self.membership.has_lapsed(host));
         let (idle, mut timed) = (shared.pacer.borrow().idle.to_tell(), BTreeMap::new());
+        let late_share = shared.pacer.borrow().late_share(now);
         for (host, link) in links {
             if !peers.is_silent(*host) {
                 timed.insert(*host, link.longest_queue());
             }
             peers.detector.asked(*host);
-            shared.io.send(*host, Message::Heartbeat(link.heartbeat(now, idle)));
+            shared.io.send(*host, Message::Heartbeat(link.heartbeat(now, idle, late_share)));
         }
         peers.detector.begin_round(now, &timed, &TOLERANCE);
     }
@@ -127,6 +130,7 @@ pub(crate) fn handle_heartbeat(table: &Table, owner: Incarnation, beat: Heartbea
         }
     }
     shared.pacer.borrow_mut().idle.hear(shared.io.now(), beat.idle);
+    shared.pacer.borrow_mut().late_shares.insert(owner, beat.late_share);
     let reply = shared.accounts.borrow_mut().lease(&shared.io, &shared.memory, owner, &beat);
     shared.io.send(owner, Message::HeartbeatReply(HeartbeatReply { is_leaving: shared.is_leaving(), ..reply }));
 }

@@ -7,6 +7,7 @@ use blockpool_block::{
 };
 use blockpool_store::{Description, Epoch, Position};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// The most blocks that one message carries.
 pub(crate) const MESSAGE_BLOCKS: usize = 256;
@@ -81,6 +82,8 @@ pub struct Append {
 pub struct Writes {
     /// The writes before these end a cut (D5).
     pub starts_cut: bool,
+    /// Of their cut, if they are inherited. A move must not hide how late they are.
+    pub age: Option<Duration>,
     /// Only zeros cover more than one block.
     pub entries: Vec<(BlockRange, Content)>,
 }
@@ -124,6 +127,8 @@ pub struct Heartbeat {
     pub ended: Vec<LogId>,
     /// For the pacer.
     pub idle: MinLatency,
+    /// Of all hosts, how many the sender takes to have a late batch.
+    pub late_share: f32,
 }
 
 /// A lease on every log that the peer has opened for this owner in this term, except those that it has revoked.

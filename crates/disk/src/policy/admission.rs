@@ -15,6 +15,8 @@ const MEMORY_TICKS: u64 = 64;
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// Pauses that are too short for a timer add up until they reach this.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
+/// A batch shows its pace only as it ends. Until then, each op that the pacer allows is taken to be a quarter full.
+const LEAST_BYTES_PER_OP: f64 = 16.0 * 1024.0;
 const LEAST_BYTES_PER_SECOND: f64 = 16.0 * 1024.0;
 
 #[derive(Default)]
@@ -23,6 +25,7 @@ pub(crate) struct Admission {
     bytes_per_second: f64,
     bytes_this_tick: usize,
     busy_ticks: u64,
+    pub paced_ops_per_second: f64,
     /// The disks that have written, and those that were slowed.
     writers: Census,
     slowed: Census,
@@ -74,11 +77,16 @@ impl Allowance {
 
 impl Admission {
     pub fn bytes_per_second(&self) -> f64 {
-        self.bytes_per_second.max(LEAST_BYTES_PER_SECOND)
+        self.bytes_per_second.max(self.paced_ops_per_second * LEAST_BYTES_PER_OP).max(LEAST_BYTES_PER_SECOND)
     }
 
-    pub fn slowed_writers(&self) -> usize {
-        self.slowed.count()
+    pub fn pressed_writers(&self, memory: &Memory) -> usize {
+        if memory.is_pressed() { self.writers.count() } else { self.slowed.count() }
+    }
+
+    /// Whether a log of this size should be written now, so that its writer needn't be slowed later.
+    pub fn wants_logged(&self, memory: &Memory, log_bytes: impl Fn() -> usize) -> bool {
+        memory.is_pressed() && log_bytes() * self.writers.count() >= memory.own.bytes()
     }
 
     pub fn logged(&mut self, bytes: usize) {
@@ -118,10 +126,10 @@ impl Admission {
         if !memory.is_within_ceiling() {
             return Err(Throttled::BuffersFull);
         }
+        self.writers.seen.insert(disk);
         if fullness <= START {
             return Ok(());
         }
-        self.writers.seen.insert(disk);
         if log_bytes() * 2 * self.writers.count() < memory.own.bytes() && fullness < 1.0 {
             return Ok(());
         }

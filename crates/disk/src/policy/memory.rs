@@ -12,6 +12,9 @@ pub(crate) const FULL_ENTRY_BYTES: usize = ENTRY_BYTES + BLOCK_BYTES;
 /// That is 64 MiB of blocks (D5). Each write may also split a range of zeros, and so add two entries.
 const MOST_CUT_WRITES: usize = Cut::MAX_ENTRIES / 2;
 
+/// From this share of the buffers on, large logs don't wait for the interval. The pacer needs some seconds to speed up.
+const PRESSURE: f64 = 0.15;
+
 /// The limits are ceilings: whatever the logs don't use is the read cache's.
 pub(crate) struct Memory {
     pub store: Store,
@@ -59,6 +62,10 @@ impl Memory {
     /// Whether the logs, with all that is pinned just now, are within their ceiling.
     pub fn is_within_ceiling(&self) -> bool {
         self.store.pinned_bytes() + self.entry_bytes() <= self.ceiling_bytes
+    }
+
+    pub fn is_pressed(&self) -> bool {
+        self.own.bytes() as f64 > PRESSURE * self.own_limit_bytes as f64
     }
 
     /// How much more may be mirrored here for writers.

@@ -10,11 +10,13 @@
 //! The idle latency is only an estimate. So a host whose batch is late or awaited has a fixed share of the array,
 //! whatever the latency says.
 
-use blockpool_block::{IdleLatency, Time};
+use blockpool_block::{IdleLatency, Incarnation, Time};
 use futures::channel::oneshot;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+/// A longer request queues behind itself at a slow array. That would pass for other hosts' load, and hold up their reads.
+pub(crate) const LONGEST_REQUEST_BYTES: u32 = 128 << 10;
 const GREATEST_WINDOW: f64 = 128.0;
 /// A host's target for the delay if each of its writers gets one op a second. At 100 ops it is a tenth of this.
 const QUEUE_SECONDS: f64 = 0.008;
@@ -25,19 +27,25 @@ const GAIN_PER_SECOND: f64 = 1.0;
 const GAIN_PER_ROUND_TRIP: f64 = 0.3;
 /// Any array takes this many ops at once, from all hosts together. Each host has at least its share of them.
 const CLUSTER_WINDOW: f64 = 8.0;
-/// Each host that is late or awaited has that many to itself, up to this many for all hosts together.
-const URGENT_CLUSTER_WINDOW: f64 = 128.0;
+/// Each host that is awaited has that many to itself, up to this many for all hosts together.
+const AWAITED_CLUSTER_WINDOW: f64 = 128.0;
+/// The hosts that are late share this many. They may all be late for minutes, and read misses then wait behind these.
+const LATE_CLUSTER_WINDOW: f64 = 16.0;
+/// A host's own part in the share of late hosts that it passes on. The rest is from some twenty hosts before it.
+const OWN_WEIGHT: f32 = 0.1;
 /// Shares stop falling at this many hosts, since a larger cluster has a larger array.
 const FLOOR_HOSTS: usize = 128;
-/// An op of logging takes up to 16 blocks, so a writer that waits for one counts for as many.
-const WRITERS_PER_SLOWED: f64 = 16.0;
+/// A host that is late or awaited counts for at least this many writers.
+const URGENT_WRITERS: f64 = 10.0;
+/// The first writers count this many times, for up to so many more. A few would not keep the array busy otherwise.
+const FIRST_WRITERS: (usize, usize) = (3, 5);
 /// Beyond this, logging would make read misses wait too long.
 const MOST_WRITERS: f64 = 48.0;
 /// A batch is cut after one interval, and is late if it is still being written after this many.
 const LATE_INTERVALS: f64 = 1.2;
 /// Sending may catch up by this much, since timers are coarse.
 const SLACK: Duration = Duration::from_millis(2);
-/// However slow the array has been, it is tried again this soon.
+/// However slow the array has been, an op delays the next by no more than this.
 const LONGEST_GAP: Duration = Duration::from_millis(500);
 /// A request that has taken this long no longer holds up the host's other disks.
 const HUNG: Duration = Duration::from_secs(1);
@@ -49,14 +57,19 @@ pub(crate) enum Priority {
     Awaited,
     /// A batch counts from its oldest write, and upkeep from now. So upkeep comes last, but never starves.
     Since(Time),
+    /// It goes only while the host has no batch under way, and nobody waits.
+    Idle,
 }
 
 pub(crate) struct Pacer {
     pub idle: IdleLatency,
     pub hosts: usize,
-    pub slowed_writers: usize,
+    /// How many disks are being written while the buffers fill.
+    pub writers: usize,
     /// How many wait for something to be durable.
     pub waiters: usize,
+    /// What the hosts that send heartbeats here take to be the share of hosts that are late.
+    pub late_shares: BTreeMap<Incarnation, f32>,
     interval: Duration,
     /// The batches under way, by their oldest write.
     pub batches: BTreeSet<(Time, u64)>,
@@ -72,13 +85,14 @@ pub(crate) struct Pacer {
 
 impl Pacer {
     pub fn new(idle: IdleLatency, interval: Duration) -> Pacer {
-        let (hosts, slowed_writers, waiters, batches, queue, in_flight, next_send, was_limited) = Default::default();
+        let (hosts, writers, waiters, batches, queue, in_flight, next_send, was_limited) = Default::default();
         let (window, mean_seconds) = (0.0, 0.005);
         Pacer {
             idle,
             hosts,
-            slowed_writers,
+            writers,
             waiters,
+            late_shares: BTreeMap::new(),
             interval,
             batches,
             queue,
@@ -94,14 +108,30 @@ impl Pacer {
         self.window(now) / self.mean_seconds
     }
 
+    fn is_late(&self, now: Time) -> bool {
+        self.batches.first().is_some_and(|(since, _)| now.since(*since) > self.interval.mul_f64(LATE_INTERVALS))
+    }
+
     fn is_urgent(&self, now: Time) -> bool {
-        let is_late = |(since, _): &(Time, u64)| now.since(*since) > self.interval.mul_f64(LATE_INTERVALS);
-        self.waiters > 0 || self.batches.first().is_some_and(is_late)
+        self.waiters > 0 || self.is_late(now)
+    }
+
+    fn others_late_share(&self) -> f32 {
+        let sane = self.late_shares.values().filter(|share| (0.0..=1.0).contains(*share));
+        sane.sum::<f32>() / self.late_shares.len().max(1) as f32
+    }
+
+    /// For this host's heartbeats.
+    pub fn late_share(&self, now: Time) -> f32 {
+        (OWN_WEIGHT * f32::from(self.is_late(now)) + (1.0 - OWN_WEIGHT) * self.others_late_share()).min(1.0)
     }
 
     fn window(&self, now: Time) -> f64 {
-        let share_of = |cluster: f64| CLUSTER_WINDOW.min(cluster / self.hosts.clamp(2, FLOOR_HOSTS) as f64);
-        self.window.max(share_of(if self.is_urgent(now) { URGENT_CLUSTER_WINDOW } else { CLUSTER_WINDOW }))
+        let hosts = self.hosts.clamp(2, FLOOR_HOSTS) as f64;
+        let late_hosts = 1.0 + (hosts - 1.0) * f64::from(self.others_late_share());
+        let usual = if self.waiters > 0 { AWAITED_CLUSTER_WINDOW } else { CLUSTER_WINDOW } / hosts;
+        let if_late = if self.is_late(now) { LATE_CLUSTER_WINDOW / late_hosts } else { 0.0 };
+        self.window.max(usual.max(if_late).min(CLUSTER_WINDOW))
     }
 
     /// The receiver fires when the request may go. Each ticket must be given to `end`.
@@ -118,7 +148,7 @@ impl Pacer {
 
     /// Lets as many requests go as the pace allows.
     pub fn release(&mut self, now: Time) {
-        while !self.queue.is_empty() {
+        while self.has_request() {
             if !self.has_room(now) || now < self.next_send {
                 self.was_limited = true;
                 return;
@@ -126,7 +156,8 @@ impl Pacer {
             let ((_, ticket), (ops, sender)) = self.queue.pop_first().expect("the queue isn't empty");
             let pace = if self.is_urgent(now) { 1.0 } else { self.idle.share_of_pace(now) };
             let gap = Duration::from_secs_f64(ops as f64 * self.mean_seconds / (self.window(now) * pace));
-            self.next_send = self.next_send.max(now.earlier_by(SLACK).unwrap_or_default()) + gap.min(LONGEST_GAP);
+            self.next_send =
+                self.next_send.max(now.earlier_by(SLACK).unwrap_or_default()) + gap.min(LONGEST_GAP * ops as u32);
             self.in_flight.insert(ticket, (ops, now));
             sender.send(()).ok();
         }
@@ -136,13 +167,18 @@ impl Pacer {
         self.in_flight.retain(|_, (_, sent_at)| now.since(*sent_at) < HUNG);
     }
 
+    fn has_request(&self) -> bool {
+        let is_idle = self.waiters == 0 && self.batches.is_empty();
+        self.queue.keys().next().is_some_and(|(priority, _)| is_idle || *priority != Priority::Idle)
+    }
+
     fn has_room(&self, now: Time) -> bool {
         (self.in_flight.values().map(|(ops, _)| ops).sum::<usize>() as f64) < self.window(now) + 1.0
     }
 
     /// When `release` can go on, unless it waits for an answer.
     pub fn next_release(&self, now: Time) -> Option<Time> {
-        (!self.queue.is_empty() && self.has_room(now)).then_some(self.next_send)
+        (self.has_request() && self.has_room(now)).then_some(self.next_send)
     }
 
     /// A write of this many ops has succeeded after this long.
@@ -152,8 +188,8 @@ impl Pacer {
         self.mean_seconds += (seconds.min(8.0 * self.mean_seconds) - self.mean_seconds) / 8.0;
         self.idle.add(now, seconds);
         let Some(idle_seconds) = self.idle.seconds().filter(|_| !self.idle.is_probing(now)) else { return };
-        let waiting = self.slowed_writers + usize::from(self.is_urgent(now));
-        let writers = (WRITERS_PER_SLOWED * waiting as f64).clamp(1.0, MOST_WRITERS);
+        let writers = (self.writers * FIRST_WRITERS.0).min(self.writers + FIRST_WRITERS.1) as f64;
+        let writers = writers.clamp(if self.is_urgent(now) { URGENT_WRITERS } else { 1.0 }, MOST_WRITERS);
         let (window, ops_per_second) = (self.window(now), self.ops_per_second(now));
         let target_seconds = 1.05 * idle_seconds + QUEUE_SECONDS * (writers / ops_per_second).sqrt();
         let error = (target_seconds / seconds).ln().clamp(-GREATEST_ERROR, GREATEST_ERROR);

@@ -1,38 +1,46 @@
 //! The array as the store sees it: paced, and with home volumes written only through the head's session (S13).
 
 use super::detour;
-use crate::policy::pacer::Priority;
+use crate::policy::pacer::{LONGEST_REQUEST_BYTES, Priority};
 use crate::runtime::io::Backoff;
 use crate::runtime::signal::Finally;
 use crate::state::disk::Disk;
 use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, FolderError, FolderOp, FolderResult, Payload,
-    SessionId, Time, Volume,
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, FolderError, FolderOp, FolderReply, FolderResult,
+    Payload, SessionId, Time, Volume,
 };
 use blockpool_store::{HomeOp, Position, Purpose, View};
 use futures::channel::oneshot;
+use futures::future::join_all;
+use std::ops::Range;
 
 /// The array counts each started piece of this size as one op.
 const OP_BYTES: usize = 64 << 10;
+/// What a batch takes besides its writes: a flush and a read-back.
+const BATCH_OPS: usize = 2;
 
 /// They span at least a third of a second, and a bad sector fails them all.
 const PATIENT_TRIES: usize = 5;
 
 pub(crate) struct Array<'a> {
     disk: &'a Disk,
-    /// The time of the oldest write that this work puts on the array.
-    since: Option<Time>,
+    /// With None, each request counts from when it is made.
+    priority: Option<Priority>,
     /// The one that the owner's head names.
     session: Option<SessionId>,
 }
 
 impl<'a> Array<'a> {
     pub fn of(disk: &'a Disk) -> Array<'a> {
-        Array { disk, since: None, session: None }
+        Array { disk, priority: None, session: None }
     }
 
     pub fn for_writes_since(disk: &'a Disk, since: Time) -> Array<'a> {
-        Array { since: Some(since), ..Array::of(disk) }
+        Array { priority: Some(Priority::Since(since)), ..Array::of(disk) }
+    }
+
+    pub fn in_idle_time(disk: &'a Disk) -> Array<'a> {
+        Array { priority: Some(Priority::Idle), ..Array::of(disk) }
     }
 
     pub fn with_session(disk: &'a Disk, session: Option<SessionId>) -> Array<'a> {
@@ -41,14 +49,19 @@ impl<'a> Array<'a> {
 
     /// Waits until no older batch has anything to send, so that batches end one after another.
     pub async fn wait_for_turn(&self) {
-        self.paced(0, async {}).await;
+        self.paced(BATCH_OPS, async {}).await;
     }
 
     async fn paced<T>(&self, ops: usize, request: impl Future<Output = T>) -> T {
         let disk = self.disk;
-        let priority = match disk.state().waiters > 0 || disk.is_leaving() {
-            true => Priority::Awaited,
-            false => Priority::Since(self.since.unwrap_or(disk.io.now())),
+        let priority = match self.priority {
+            Some(Priority::Idle) => Priority::Idle,
+            // A write-back may take minutes, so it goes before other upkeep, but not before a batch that is due.
+            _ if self.session.is_some() && disk.state().waiters > 0 => {
+                Priority::Since(disk.io.now().earlier_by(disk.config.log_interval).unwrap_or_default())
+            }
+            _ if disk.state().waiters > 0 || disk.is_leaving() => Priority::Awaited,
+            own => own.unwrap_or(Priority::Since(disk.io.now())),
         };
         let ticket = disk.io.serial();
         let turn = disk.pacer.borrow_mut().enqueue(priority, ticket, ops);
@@ -106,8 +119,19 @@ impl blockpool_store::Io for Array<'_> {
             (FolderOp::Write { payload, .. }, _) => {
                 self.paced_write(payload.iter().map(Payload::length).sum(), perform(op)).await
             }
-            (FolderOp::Read { bytes, .. }, Purpose::Upkeep) => {
-                self.paced(ops_for((bytes.end - bytes.start) as usize), perform(op)).await
+            (FolderOp::Read { folder, file, bytes }, Purpose::Upkeep) => {
+                let parts = paced_parts(bytes.clone(), 1).map(|(ops, bytes)| {
+                    self.paced(ops, perform(FolderOp::Read { folder: *folder, file: file.clone(), bytes }))
+                });
+                let mut joined = Vec::new();
+                for part in join_all(parts).await {
+                    let Ok(FolderReply::Bytes(bytes)) = part else { return part };
+                    joined.extend_from_slice(&bytes);
+                    if bytes.len() < LONGEST_REQUEST_BYTES as usize {
+                        break;
+                    }
+                }
+                Ok(FolderReply::Bytes(joined.into()))
             }
             (_, Purpose::Upkeep) => self.paced(1, perform(op)).await,
             (_, Purpose::GuestRead | Purpose::Takeover) if op.only_looks() => detour::folder(self.disk, op).await,
@@ -124,16 +148,22 @@ impl blockpool_store::Io for Array<'_> {
         match op {
             HomeOp::Read(range) => {
                 let count = (range.end - range.start) as usize;
-                let reply = match purpose {
+                let replies = match purpose {
                     Purpose::Upkeep => {
-                        let read = self.disk.io.array(ArrayOp::Read { volume, range });
-                        self.paced(ops_for(count * BLOCK_BYTES), read).await
+                        let read = |range| self.disk.io.array(ArrayOp::Read { volume: volume.clone(), range });
+                        join_all(paced_parts(range, BLOCK_BYTES).map(|(ops, range)| self.paced(ops, read(range)))).await
                     }
-                    _ => detour::read_home(self.disk, volume, range).await,
+                    _ => vec![detour::read_home(self.disk, volume, range).await],
                 };
-                return match reply? {
-                    ArrayReply::Blocks(blocks) if blocks.len() == count => Ok(blocks),
-                    _ => Err(ArrayError::Failed("a read has got the wrong kind of answer".into())),
+                let mut blocks = Vec::new();
+                for reply in replies {
+                    if let ArrayReply::Blocks(part) = reply? {
+                        blocks.extend(part);
+                    }
+                }
+                return match blocks.len() == count {
+                    true => Ok(blocks),
+                    false => Err(ArrayError::Failed("a read has got the wrong kind of answer".into())),
                 };
             }
             HomeOp::Write(start, blocks) => {
@@ -169,6 +199,13 @@ impl blockpool_store::Io for Patient<'_> {
     async fn home(&self, volume: &Volume, op: HomeOp, purpose: Purpose) -> Result<Vec<Block>, ArrayError> {
         self.0.home(volume, op, purpose).await
     }
+}
+
+/// Cuts a range into requests, each with its ops.
+fn paced_parts(range: Range<u64>, unit_bytes: usize) -> impl Iterator<Item = (usize, Range<u64>)> {
+    let longest = LONGEST_REQUEST_BYTES as usize / unit_bytes;
+    let parts = range.clone().step_by(longest).map(move |start| start..range.end.min(start + longest as u64));
+    parts.map(move |part| (ops_for((part.end - part.start) as usize * unit_bytes), part))
 }
 
 fn ops_for(bytes: usize) -> usize {

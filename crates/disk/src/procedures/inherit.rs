@@ -89,7 +89,7 @@ async fn pull(disk: &Disk, head: &Head, holder: Incarnation) -> Result<Option<In
             log.pieces.clear();
             return Ok(Some(log));
         }
-        match Piece::receive(&disk.memory, &disk.memory.inherited, writes) {
+        match Piece::receive(disk.io.now(), &disk.memory, &disk.memory.inherited, writes) {
             Ok(piece) => {
                 log.pieces.push(piece);
                 by_fingerprint = holds_much;
@@ -118,7 +118,8 @@ pub(crate) fn page(disk: &Disk, epoch: Epoch, index: u32, by_fingerprint: bool) 
     if now < sealed.leased_until {
         return Answer::Working;
     }
-    let writes = sealed.pieces.get(index as usize).map(|piece| piece.to_send(|_| by_fingerprint)).unwrap_or_default();
+    let writes =
+        sealed.pieces.get(index as usize).map(|piece| piece.to_send(now, |_| by_fingerprint)).unwrap_or_default();
     Answer::Page(Page { mark: sealed.mark, pages: sealed.pieces.len() as u32, writes, is_home_quiet })
 }
 

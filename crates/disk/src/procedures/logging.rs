@@ -7,12 +7,13 @@ use super::{bookkeeping, home};
 use crate::interface::command::Trouble;
 use crate::interface::output::Output;
 use crate::runtime::io::Backoff;
+use crate::runtime::signal::race;
 use crate::state::disk::{Disk, State};
 use crate::state::log::{self, to_store};
 use crate::state::marks::{Mark, Marks, needs_write_back};
 use crate::state::owner::{Owner, Upkeep, UpkeepConditions};
-use blockpool_block::{BLOCK_BYTES, Block, Fingerprint, Time};
-use blockpool_store::{Change, Content, Epoch, Error, Job, View, Writer};
+use blockpool_block::{BLOCK_BYTES, Block, Fingerprint, Role, Time};
+use blockpool_store::{Change, Chore, Content, Epoch, Error, Job, View, Writer};
 use std::time::Duration;
 
 /// A job that has failed is due again at once, and may be long.
@@ -82,12 +83,11 @@ fn next_step(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Step)> 
         Upkeep::Idle(asked) if *asked != Some(conditions) => return Some((at_once, Step::AskForJob(conditions))),
         Upkeep::Idle(_) | Upkeep::Running { .. } => {}
     }
-    let is_home_awaited = state.home_waiters > 0 && needs_write_back(&newest.view);
     let checkpoint_at = match &owner.upkeep {
         // No write comes while the folder is damaged, so no batch would show that it is whole again.
         _ if state.troubles.is_damaged() && owner.log.is_empty() => Some(at_once),
         _ if newest.is_checkpoint() => None,
-        Upkeep::Idle(_) if is_home_awaited => Some(at_once),
+        Upkeep::Idle(_) if conditions.is_home_awaited => Some(at_once),
         _ if !owner.log.is_empty() || disk.is_leaving() => None,
         _ => {
             let quiet_at = needs_write_back(&newest.view).then(|| owner.logged_at + WRITE_BACK_WHEN_QUIET_FOR);
@@ -98,10 +98,19 @@ fn next_step(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Step)> 
     steps.into_iter().flatten().min_by_key(|(at, _)| *at)
 }
 
+fn is_home_awaited(state: &State) -> bool {
+    state.home_waiters > 0 && state.serving().and_then(Owner::view).is_some_and(needs_write_back)
+}
+
 fn upkeep_conditions(disk: &Disk, state: &State, owner: &Owner) -> Option<UpkeepConditions> {
     let counted = owner.marks.as_ref()?.counted().position();
     let is_full = state.troubles.logging == Some(Trouble::Full);
-    Some(UpkeepConditions { counted, may_write_home: home::may_write(disk, state), is_full })
+    Some(UpkeepConditions {
+        counted,
+        may_write_home: home::may_write(disk, state),
+        is_full,
+        is_home_awaited: is_home_awaited(state),
+    })
 }
 
 /// Whether closing the disk would leave no work undone.
@@ -181,6 +190,9 @@ impl Logger<'_> {
     async fn batch(&mut self, writer: &mut Writer) -> Option<()> {
         let (disk, since) = (self.disk, self.owner(|owner| Some(owner.log.oldest()?.since))??);
         let (array, _under_way) = (Array::for_writes_since(disk, since), disk.batch_under_way(since));
+        let is_flood = self.owner(|owner| {
+            owner.log.cuts() > 1 || disk.admission.borrow().wants_logged(&disk.memory, || 2 * owner.log.bytes())
+        })?;
         array.wait_for_turn().await;
         let (batch, bytes, blocks, overwritten) = self.owner(|owner| {
             let cut = owner.log.close_oldest()?;
@@ -201,7 +213,11 @@ impl Logger<'_> {
             disk.io.stats().blocks_logged += blocks.len() as u64;
             disk.io.stats().batches += 1;
             disk.io.output(Output::Overwritten(overwritten));
-            disk.io.output(Output::Keep(blocks));
+            match is_flood {
+                // These stay out of the pool, so that they don't evict what desktops read.
+                true => blocks.iter().for_each(|block| _ = disk.memory.store.insert(block, Role::Cached)),
+                false => disk.io.output(Output::Keep(blocks)),
+            }
         }
         Some(())
     }
@@ -239,7 +255,7 @@ impl Logger<'_> {
     }
 
     fn ask_for_job(&mut self, writer: &mut Writer, conditions: UpkeepConditions) -> Option<()> {
-        let UpkeepConditions { counted, may_write_home, is_full } = conditions;
+        let UpkeepConditions { counted, may_write_home, is_full, is_home_awaited } = conditions;
         let mut job = match is_full {
             false => writer.upkeep(counted, may_write_home),
             // Write-back frees more than cleaning does, and needs no room for copies.
@@ -248,8 +264,13 @@ impl Logger<'_> {
             }
             true => writer.make_room(counted).or_else(|| writer.upkeep(counted, may_write_home)),
         };
+        // Chores take turns, so asking again gives any other that is due.
+        let must_wait = |job: &Job| is_home_awaited && job.chore() == Chore::Fingerprint;
+        if job.take_if(|job| must_wait(job)).is_some() {
+            job = writer.upkeep(counted, may_write_home).filter(|job| !must_wait(job));
+        }
         if planted!(NoUpkeep) {
-            job = job.filter(|job| job.chore() != blockpool_store::Chore::Clean);
+            job = job.filter(|job| job.chore() != Chore::Clean);
         }
         self.job_through = self.owner(|owner| owner.marks.as_ref()?.checkpointed())?;
         let running = |job| Upkeep::Running { _task: self.disk.io.spawn(run_job(self.disk.clone(), self.epoch, job)) };
@@ -283,12 +304,24 @@ impl Logger<'_> {
 
 async fn run_job(disk: Disk, epoch: Epoch, job: Job) {
     let session = disk.state().owner_of(epoch).and_then(|owner| owner.head.home_writer);
-    let upkeep = match job.run(&Array::with_session(&disk, session)).await {
-        Ok(prepared) => {
+    let result = match job.chore() {
+        // Nothing needs it soon, so it takes only idle time, and is given up for a write-back that is awaited (D13).
+        Chore::Fingerprint => {
+            let work = async {
+                disk.io.sleep(disk.config.log_interval).await;
+                Some(job.run(&Array::in_idle_time(&disk)).await)
+            };
+            race(work, disk.until(|state| is_home_awaited(state).then_some(None))).await
+        }
+        _ => Some(job.run(&Array::with_session(&disk, session)).await),
+    };
+    let upkeep = match result {
+        None => Upkeep::Idle(None),
+        Some(Ok(prepared)) => {
             disk.state().troubles.upkeep = None;
             Upkeep::Prepared(Box::new(prepared))
         }
-        Err(error) => {
+        Some(Err(error)) => {
             disk.change(|state| state.troubles.upkeep = Some(error.into()));
             disk.io.sleep(AFTER_FAILED_JOB).await;
             Upkeep::Idle(None)

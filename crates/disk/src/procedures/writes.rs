@@ -44,6 +44,9 @@ pub(crate) fn number(disk: &Disk, state: &mut State) {
             passed_over = serial;
         }
     }
+    if disk.admission.borrow().wants_logged(&disk.memory, || owner.log.bytes()) {
+        hurry(disk, owner);
+    }
     if connections.values().all(|connection| connection.writes.is_empty()) {
         owner.bases.clear();
     }
@@ -85,7 +88,13 @@ fn throttle(disk: &Disk, owner: &mut Owner, why: Throttled, was_throttled: bool)
     }
     // Credit also runs out for a round trip, when the peer has room.
     let lacks_room = why != Throttled::PeerFull || was_throttled && owner.stream.is_idle();
-    if lacks_room && owner.hurried < owner.stream.committed() {
+    if lacks_room {
+        hurry(disk, owner);
+    }
+}
+
+fn hurry(disk: &Disk, owner: &mut Owner) {
+    if owner.hurried < owner.stream.committed() {
         owner.hurried = owner.stream.committed();
         disk.notify();
     }
@@ -117,6 +126,14 @@ fn gather(disk: &Disk, owner: &mut Owner, id: ConnectionId, connection: &mut Con
         let (range, block) = write.take_next(base.as_ref());
         if !owner.bases.is_empty() {
             owner.bases.extract_if(range.clone(), |_, _| true).for_each(drop);
+        }
+        // A block that is here already was probably written by another disk, and so is on the peers too.
+        if disk.memory.store.touch(&block.fingerprint(), None) {
+            owner
+                .head
+                .peers()
+                .iter()
+                .for_each(|peer| _ = disk.link(*peer).has_seen(disk.io.now(), block.fingerprint()));
         }
         pending.piece.push(range, disk.memory.store.pin(block));
         pending.parts.pop_if(|(_, cookie)| cookie.is_none());

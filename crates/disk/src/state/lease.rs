@@ -106,6 +106,10 @@ impl Accounts {
         account.leased_until
     }
 
+    pub fn knows(&self, owner: Incarnation) -> bool {
+        self.0.contains_key(&owner)
+    }
+
     pub fn silence(&self, owner: Incarnation) -> Silence {
         self.0.get(&owner).map(|account| account.silence).unwrap_or_default()
     }

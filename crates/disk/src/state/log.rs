@@ -11,6 +11,8 @@ use std::collections::{BTreeMap, VecDeque};
 /// Writes that travel in one message, in order.
 pub(crate) struct Piece {
     pub starts_cut: bool,
+    /// That of their cut in an earlier log.
+    since: Option<Time>,
     entries: Vec<(BlockRange, Pinned)>,
     charge: Charge,
 }
@@ -24,12 +26,13 @@ pub(crate) enum Unheld {
 
 impl Piece {
     pub fn new(usage: &Usage, starts_cut: bool) -> Piece {
-        Piece { starts_cut, entries: Vec::new(), charge: usage.charge() }
+        Piece { starts_cut, since: None, entries: Vec::new(), charge: usage.charge() }
     }
 
     /// Blocks that are pinned already need no room.
-    pub fn receive(memory: &Memory, usage: &Usage, writes: Writes) -> Result<Piece, Unheld> {
+    pub fn receive(now: Time, memory: &Memory, usage: &Usage, writes: Writes) -> Result<Piece, Unheld> {
         let (mut piece, pinned_before) = (Piece::new(usage, writes.starts_cut), memory.store.pinned_bytes());
+        piece.since = writes.age.map(|age| now.earlier_by(age).unwrap_or_default());
         for (range, content) in writes.entries {
             let block = match content {
                 Content::Whole(block) => block,
@@ -44,19 +47,19 @@ impl Piece {
         if fits { Ok(piece) } else { Err(Unheld::NoRoom) }
     }
 
-    pub fn to_send(&self, mut is_known: impl FnMut(&Block) -> bool) -> Writes {
+    pub fn to_send(&self, now: Time, mut is_known: impl FnMut(&Block) -> bool) -> Writes {
         let mut content = |block: &Block| match !block.is_zero() && is_known(block) {
             true => Content::Known(block.fingerprint()),
             false => Content::Whole(block.clone()),
         };
         let entries = self.entries.iter().map(|(range, block)| (range.clone(), content(block))).collect();
-        Writes { starts_cut: self.starts_cut, entries }
+        Writes { starts_cut: self.starts_cut, age: self.since.map(|since| now.since(since)), entries }
     }
 
     /// For this host's own takeover. What it has numbered itself stays its own.
     pub fn copy(&self, memory: &Memory) -> Piece {
         let usage = if self.charge.usage().is(&memory.own) { &memory.own } else { &memory.inherited };
-        let mut copy = Piece::new(usage, self.starts_cut);
+        let mut copy = Piece { since: self.since, ..Piece::new(usage, self.starts_cut) };
         self.entries.iter().for_each(|(range, block)| copy.push(range.clone(), block.clone()));
         copy
     }
@@ -173,7 +176,13 @@ impl Log {
         }
         if self.cuts.back().is_none_or(|last| last.is_closed) {
             let charge = piece.charge.usage().charge();
-            self.cuts.push_back(Cut { entries: BTreeMap::new(), charge, through: 0, since: now, is_closed: false });
+            self.cuts.push_back(Cut {
+                entries: BTreeMap::new(),
+                charge,
+                through: 0,
+                since: piece.since.unwrap_or(now),
+                is_closed: false,
+            });
         }
         let cut = self.cuts.back_mut().expect("there is an open cut");
         cut.through = sequence;
@@ -202,14 +211,14 @@ impl Log {
     /// Appending these to an empty log gives the same cuts.
     pub fn into_pieces(self, piece_writes: usize) -> Vec<Piece> {
         let mut pieces: Vec<Piece> = Vec::new();
-        for Cut { entries, charge, .. } in self.cuts {
+        for Cut { entries, charge, since, .. } in self.cuts {
             for (index, (start, entry)) in entries.into_iter().enumerate() {
                 if index.is_multiple_of(piece_writes) {
                     let mut starts_cut = index == 0;
                     if planted!(CopyCutsAnywhere) {
                         starts_cut = true;
                     }
-                    pieces.push(Piece::new(charge.usage(), starts_cut));
+                    pieces.push(Piece { since: Some(since), ..Piece::new(charge.usage(), starts_cut) });
                 }
                 pieces.last_mut().expect("one has been begun").push(start..entry.end, entry.block);
             }

@@ -47,7 +47,7 @@ impl Mirror {
         }
         if is_next {
             let usage = if is_copy { &shared.memory.inherited } else { &shared.memory.mirrored };
-            match Piece::receive(&shared.memory, usage, writes) {
+            match Piece::receive(shared.io.now(), &shared.memory, usage, writes) {
                 Ok(piece) => self.log.append(shared.io.now(), sequence, piece),
                 Err(Unheld::LacksBlock) => return Holding::Lacks(sequence),
                 Err(Unheld::NoRoom) => return Holding::NoRoom,

@@ -63,6 +63,8 @@ pub(crate) struct UpkeepConditions {
     pub may_write_home: bool,
     /// Logging waits for room on the array.
     pub is_full: bool,
+    /// Somebody waits for a write-back.
+    pub is_home_awaited: bool,
 }
 
 pub(crate) enum Base {

@@ -5,7 +5,7 @@ use super::link::Link;
 use crate::interface::config::Config;
 use crate::policy::admission::Admission;
 use crate::policy::memory::Memory;
-use crate::policy::pacer::Pacer;
+use crate::policy::pacer::{LONGEST_REQUEST_BYTES, Pacer};
 use crate::policy::peers::Peers;
 use crate::runtime::io::Io;
 use crate::runtime::signal::{Finally, Signal};
@@ -78,7 +78,8 @@ impl Agenda {
 }
 
 impl Shared {
-    pub fn new(config: Config, store: Store, now: Time) -> Shared {
+    pub fn new(mut config: Config, store: Store, now: Time) -> Shared {
+        config.store.write_bytes = config.store.write_bytes.min(LONGEST_REQUEST_BYTES);
         let memory = Memory::new(store, config.replicas);
         Shared {
             io: Io::new(config.me, now, config.seed),

@@ -146,7 +146,7 @@ impl Stream {
             for sequence in follower.sent.max(self.committed) + 1..=last.min(numbered) {
                 let piece = &self.pending[(sequence - self.committed - 1) as usize].piece;
                 let mut link = shared.link(follower.host);
-                let writes = piece.to_send(|block| {
+                let writes = piece.to_send(io.now(), |block| {
                     let has_it = match sequence <= self.inherited {
                         true => follower.was_holder,
                         false => link.has_seen(io.now(), block.fingerprint()),

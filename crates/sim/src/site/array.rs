@@ -16,12 +16,21 @@ pub struct Limits {
     pub jitter: Nanos,
     /// How much farther away some hosts are, each way. Their paths add as much again in noise.
     pub distance: Nanos,
+    /// Half of the requests take this much longer.
+    pub split: Nanos,
 }
 
 impl Limits {
     /// The lab's stand-in.
     pub fn with_ops(ops_per_second: u64) -> Limits {
-        Limits { ops_per_second, bytes_per_second: 4_000_000_000, latency: 5 * MILLISECOND, jitter: 0, distance: 0 }
+        Limits {
+            ops_per_second,
+            bytes_per_second: 4_000_000_000,
+            latency: 5 * MILLISECOND,
+            jitter: 0,
+            distance: 0,
+            split: 0,
+        }
     }
 }
 
@@ -86,7 +95,7 @@ impl std::ops::AddAssign for Work {
 }
 
 pub struct Array {
-    limits: Limits,
+    pub limits: Limits,
     inbound: Pipe,
     outbound: Pipe,
     /// Requests and replies both wait while the array's machine stands still.
@@ -126,8 +135,10 @@ impl Array {
     pub fn serve(&mut self, now: Nanos, work: Work) -> Nanos {
         let op_time = SECOND / self.limits.ops_per_second;
         self.free_at = self.free_at.max(self.receiver.turn_to(now)) + work.ops() * op_time;
-        let Limits { latency, jitter, .. } = self.limits;
-        let latency = latency - jitter + self.random.below(jitter + 1) + self.random.below(jitter + 1);
+        let Limits { latency, jitter, split, .. } = self.limits;
+        let latency = latency + split * self.random.below(2) - jitter
+            + self.random.below(jitter + 1)
+            + self.random.below(jitter + 1);
         let ended = self.sender.turn_to(self.free_at + latency - op_time);
         match work.read_bytes {
             0 => ended,

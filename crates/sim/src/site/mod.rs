@@ -16,7 +16,7 @@ use blockpool_block::{
     FolderReply, HostId, Incarnation, Map, Member, Random, Time, Token, mix,
 };
 use blockpool_disk::{
-    Command, CommandError, ConnectionId, EtcdOp, EtcdReply, Head, Outcome, Reply, Request, RequestId, Witness,
+    Command, CommandError, ConnectionId, EtcdOp, EtcdReply, Head, Outcome, Reply, Request, RequestId, Role, Witness,
 };
 use blockpool_host::{Config, Export, Host, Input, Message, Output, Status};
 use blockpool_store::{Codec, Settings};
@@ -175,7 +175,9 @@ pub struct Site<A> {
     servers: Vec<Server>,
     network: Network,
     links: Option<Links>,
-    array: Array,
+    pub array: Array,
+    /// Writes to the array wait until then. Heads can still be changed.
+    pub writes_hang_until: Nanos,
     random: Random,
     counts: Counts,
     events: Queue<Event<A>>,
@@ -214,6 +216,7 @@ impl<A> Site<A> {
             network: Network::new(&setup.hardware, random.next_u64()),
             links: setup.hardware.link_bytes.map(|rate| Links::new(machine_count, rate)),
             array,
+            writes_hang_until: 0,
             random,
             counts: Counts::default(),
             events: Queue::new(),
@@ -283,6 +286,17 @@ impl<A> Site<A> {
 
     pub fn status(&self, host: usize) -> Option<Status> {
         Some(self.servers[host].process.as_ref()?.host.status())
+    }
+
+    /// What the loss of every host would cost now.
+    pub fn oldest_unlogged(&self) -> Duration {
+        let disks = (0..self.servers.len()).filter_map(|host| self.status(host)).flat_map(|status| status.disks);
+        disks
+            .flat_map(|disk| disk.logs)
+            .filter(|log| log.role != Role::Peer)
+            .map(|log| log.oldest_unlogged)
+            .max()
+            .unwrap_or_default()
     }
 
     pub fn traffic(&self, host: usize) -> Traffic {
@@ -370,7 +384,10 @@ impl<A> Site<A> {
                 }
                 Event::Timer { host } => self.ring_timer(host),
                 Event::AtArrayLink(call) => {
-                    self.events.push(self.array.receive(self.now, Work::of(&call.op)), Event::AtArray(call));
+                    self.events.push(
+                        self.array.receive(self.now.max(self.writes_hang_until), Work::of(&call.op)),
+                        Event::AtArray(call),
+                    );
                 }
                 Event::AtArray(call) => self.serve(call),
                 Event::AtEtcd { from, tag, op } => {

@@ -29,6 +29,7 @@ pub struct Volumes {
     stored: Map<VolumeId, Stored>,
     sessions_opened: u64,
     fenced: Set<SessionId>,
+    pub fences_fail: bool,
 }
 
 impl Volumes {
@@ -79,6 +80,7 @@ impl Volumes {
                 self.sessions_opened += 1;
                 return Ok(ArrayReply::Session(SessionId(self.sessions_opened)));
             }
+            ArrayOp::Fence { .. } if self.fences_fail => return Err(ArrayError::Silent),
             ArrayOp::Fence { session } => drop(self.fenced.insert(session)),
             ArrayOp::Flush { .. } | ArrayOp::Close { .. } => {}
         }

@@ -53,6 +53,8 @@ pub struct Observed {
     /// Until the last desktop was ready.
     pub length: Nanos,
     pub drain: Nanos,
+    /// The greatest of a look each second.
+    pub oldest_unlogged: Duration,
     pub counts: Counts,
     pub ops: Map<Purpose, u64>,
     pub perfect_reads: u64,
@@ -163,6 +165,7 @@ pub const TABLES: [(&str, &[Column]); 4] = [
             }),
             column("unfair %", 1.0, |seen| 100.0 * seen.unfairness()),
             column("drain s", 2.0, |seen| seconds(seen.drain)),
+            tail("unlogged s", 2.0, 0.3, |seen| seen.oldest_unlogged.as_secs_f64()),
         ],
     ),
     (

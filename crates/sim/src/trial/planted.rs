@@ -53,8 +53,7 @@ fn of_other(bug: block::Bug) -> (Scene, &'static [Verdict]) {
         LatePieceNotCompared => (Chaos, &[]),
         ClosedSessionWrites | MarkWhileWriting | OwnFenceDoesNotWait | SilenceIsFence => (SharedMount, &[BrokenFence]),
         OldAnswerCounts | UnansweredWriteIsOver | ListedWriteIsOver | RestartIsReboot => (SharedMount, &[BrokenFence]),
-        VolumeKnownByName => (Chaos, &[NeverHad]),
-        BareMountIsArray => (Chaos, &[DurableLost, NeededMissing]),
+        VolumeKnownByName | BareMountIsArray => (Chaos, &[NeverHad]),
         _ => (Chaos, &[]),
     }
 }

@@ -5,6 +5,7 @@ use crate::trial::model::content::{BLOCKS, CELLS, Value, original, values_of};
 use crate::trial::model::history::{Floor, Source};
 use crate::trial::model::subject::Subject;
 use crate::trial::model::verdict::{Checked, Verdict};
+use blockpool_block::AttachmentChange::{self, HandoverFrom, HandoverTo};
 use blockpool_block::{Attachments, Block, DiskId, Folder, HeadName};
 use blockpool_disk::{Head, Tenure};
 use blockpool_store::testing::MemoryArray;
@@ -79,6 +80,12 @@ impl World {
         let (subject, before, after) = (&mut self.subjects[subject], from.attachments, to.attachments);
         let is_cleared = after == Attachments::default() && (subject.may_be_cleared || !subject.prospects.is_empty());
         let is_asked = subject.changes.iter().any(|(change, _)| before.after(*change) == Ok(after));
+        // The rules' own function is no witness for this (A6).
+        let is_promoted = before.incoming.is_some() && after.current == before.incoming;
+        let hands_over = |(change, _): &(AttachmentChange, u32)| {
+            matches!(change, HandoverFrom(_) | HandoverTo(_)) && before.after(*change) == Ok(after)
+        };
+        let is_asked = is_asked && (!is_promoted || subject.changes.iter().any(hands_over));
         let is_right =
             (before == after || is_cleared || is_asked) && (to.tenure != Tenure::Deleted || before.is_empty());
         Verdict::VmDetached.unless(is_right, || format!("{from:?} has become {to:?}"))?;

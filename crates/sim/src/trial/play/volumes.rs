@@ -17,7 +17,7 @@ impl World {
             Err(error) => return self.answer_for_array(host, tag, Err(error)),
         };
         let mut arrival = self.array_arrival(host, if let ArrayOp::Write { .. } = op { 20 } else { 1 });
-        if let ArrayOp::Read { .. } = op {
+        if matches!(op, ArrayOp::Read { .. }) && !planted!(BareMountIsArray) {
             arrival = arrival.max(self.nodes[host.host.0 as usize].unmounted_until);
         }
         if request.is_some() {
