@@ -38,6 +38,11 @@ pub trait Io {
         purpose: Purpose,
     ) -> impl Future<Output = Result<Vec<Block>, ArrayError>>;
 
+    /// How many blocks a job may hold until it asks again or ends: from one to `wanted`.
+    fn job_blocks(&self, wanted: usize) -> usize {
+        wanted
+    }
+
     /// Runs a few milliseconds of compression. A caller that can't spare its thread passes that to another.
     fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> impl Future<Output = T> {
         async { work() }

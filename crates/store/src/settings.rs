@@ -20,7 +20,7 @@ pub struct Settings {
     pub merge_entries: u32,
     /// What a disk may take beyond 1.5 times its live data (D6).
     pub slack_bytes: u64,
-    /// How many blocks a job holds in memory.
+    /// The most blocks that a job holds in memory.
     pub job_blocks: u32,
 }
 

@@ -91,7 +91,9 @@ impl Heartbeats {
         pacer.writers = admission.pressed_writers(&shared.memory);
         pacer.late_shares.retain(|host, _| shared.accounts.borrow().knows(*host));
         pacer.forget_hung(io.now());
-        shared.memory.store.set_log_overhead_bytes(shared.memory.entry_bytes() + shared.pages.used_bytes());
+        shared.memory.store.set_log_overhead_bytes(
+            shared.memory.entry_bytes() + shared.memory.job_bytes() + shared.pages.used_bytes(),
+        );
         shared.touch_throttled();
     }
 

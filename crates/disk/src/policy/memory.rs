@@ -14,6 +14,10 @@ const MOST_CUT_WRITES: usize = Cut::MAX_ENTRIES / 2;
 
 /// From this share of the buffers on, large logs don't wait for the interval. The pacer needs some seconds to speed up.
 const PRESSURE: f64 = 0.15;
+/// All jobs of upkeep together hold blocks in one part of the memory in so many,
+const JOBS_SHARE: usize = 64;
+/// but each may always have those of one op. So none waits for a job that hangs.
+const LEAST_JOB_BLOCKS: usize = 16;
 
 /// The limits are ceilings: whatever the logs don't use is the read cache's.
 pub(crate) struct Memory {
@@ -34,6 +38,8 @@ pub(crate) struct Memory {
     /// A batch frees nothing before its end, so a cut is a small part of the buffers.
     pub cut_writes: usize,
     pub piece_writes: usize,
+    /// What jobs have been granted.
+    job_blocks: Cell<usize>,
 }
 
 impl Memory {
@@ -51,8 +57,23 @@ impl Memory {
             ceiling_bytes: memory_bytes * 85 / 100,
             map_bytes: memory_bytes / 10,
             cut_writes,
+            job_blocks: Cell::default(),
             piece_writes: (cut_writes / 4).clamp(1, MESSAGE_BLOCKS),
         }
+    }
+
+    /// Replaces the grant that a job has `held`. It leaves half of what is free to the next.
+    pub fn grant_job_blocks(&self, held: usize, wanted: usize) -> usize {
+        let others = self.job_blocks.get() - held;
+        let free = (self.store.capacity_bytes() / JOBS_SHARE / BLOCK_BYTES).saturating_sub(others);
+        let granted = wanted.min(LEAST_JOB_BLOCKS.max(free / 2));
+        self.job_blocks.set(others + granted);
+        granted
+    }
+
+    /// A block is read into one buffer, and written from another.
+    pub fn job_bytes(&self) -> usize {
+        2 * self.job_blocks.get() * BLOCK_BYTES
     }
 
     pub fn entry_bytes(&self) -> usize {

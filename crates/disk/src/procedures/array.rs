@@ -13,6 +13,7 @@ use blockpool_store::{HomeOp, Position, Purpose, View};
 use futures::channel::oneshot;
 use futures::future::join_all;
 use std::ops::Range;
+use std::cell::Cell;
 
 /// The array counts each started piece of this size as one op.
 const OP_BYTES: usize = 64 << 10;
@@ -28,11 +29,28 @@ pub(crate) struct Array<'a> {
     priority: Option<Priority>,
     /// The one that the owner's head names.
     session: Option<SessionId>,
+    grant: Grant<'a>,
+}
+
+/// The blocks that a job may hold (D5).
+struct Grant<'a>(&'a Disk, Cell<usize>);
+
+impl Grant<'_> {
+    fn replace(&self, wanted: usize) -> usize {
+        self.1.update(|held| self.0.memory.grant_job_blocks(held, wanted));
+        self.1.get()
+    }
+}
+
+impl Drop for Grant<'_> {
+    fn drop(&mut self) {
+        self.replace(0);
+    }
 }
 
 impl<'a> Array<'a> {
     pub fn of(disk: &'a Disk) -> Array<'a> {
-        Array { disk, priority: None, session: None }
+        Array { disk, priority: None, session: None, grant: Grant(disk, Cell::default()) }
     }
 
     pub fn for_writes_since(disk: &'a Disk, since: Time) -> Array<'a> {
@@ -137,6 +155,10 @@ impl blockpool_store::Io for Array<'_> {
             (_, Purpose::GuestRead | Purpose::Takeover) if op.only_looks() => detour::folder(self.disk, op).await,
             _ => perform(op).await,
         }
+    }
+
+    fn job_blocks(&self, wanted: usize) -> usize {
+        self.grant.replace(wanted)
     }
 
     fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> impl Future<Output = T> {

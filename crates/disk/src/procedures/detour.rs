@@ -85,7 +85,7 @@ async fn by_any_path<T>(
     errand: Errand,
     found: impl Fn(Answer) -> Option<T>,
 ) -> T {
-    let by_detour = async || found(send_errand(disk, errand.clone()).await?);
+    let by_detour = async || found(Box::pin(send_errand(disk, errand.clone())).await?);
     if disk.path.get() == Path::Lost
         && let Some(result) = by_detour().await
     {

@@ -235,8 +235,10 @@ fn a_host_that_a_guest_keeps_saves_the_writes_of_a_dead_owner() {
         (spec.backend, spec.hosts) = (Backend::Files, 2);
         spec.settings = vec!["redo.interval='1h'".into()];
     });
-    let (_guest, content, _) = dirty_disk(&cluster);
+    let (mut guest, content) = (dirty_disk(&cluster).0, random_bytes(2, 32 * 4096));
     let mut waiting = cluster.connect(1, &cluster.attach_incoming(1, "vm").export);
+    // The attach may have had the earlier writes logged.
+    guest.write(0, &content);
     cluster.kill(Node::Etcd(0)).unwrap();
     cluster.kill(Node::Host(0)).unwrap();
     waiting.start_write(MIB, &[7; 4096]);

@@ -44,7 +44,10 @@ pub(super) async fn write_back<I: Io>(output: &Output<'_, I>, view: &View, home:
         if extents.last().is_some_and(|last| last.range.end > view.description().blocks()) {
             return Error::refused("the map has blocks beyond the disk's end, which can't be written back");
         }
-        for group in extents.chunks(output.settings.job_blocks as usize) {
+        let mut rest = &extents[..];
+        while !rest.is_empty() {
+            let group;
+            (group, rest) = rest.split_at(files.io.job_blocks(rest.len().min(output.settings.job_blocks as usize)));
             layer.extend(pass.write(group).await?).await?;
         }
     }
@@ -205,7 +208,8 @@ pub(super) async fn fingerprint<I: Io>(output: &Output<'_, I>, view: &View, home
         let mut adopted = VecDeque::from(view.mark_adopted(extents));
         adopted.retain(|extent| extent.content == Content::Adopted);
         while !adopted.is_empty() {
-            let read = blocks::read(files, Some(&home.volume), &blocks::take_group(&mut adopted, at_once)).await;
+            let group = blocks::take_group(&mut adopted, files.io.job_blocks(at_once as usize) as u64);
+            let read = blocks::read(files, Some(&home.volume), &group).await;
             let found =
                 |(address, block): (_, Result<Block>)| Ok(Extent::one(address, Content::at_home(block?.fingerprint())));
             let extents = read.into_iter().map(found).collect::<Result<_>>()?;
