@@ -88,7 +88,9 @@ impl Driver {
         poller.add(&alarm, ALARM_TOKEN)?;
         let (id, memory_bytes) = (config.me, config.memory_bytes);
         let buffer_bytes = (memory_bytes / 32).clamp(2 << 20, 128 << 20);
-        let store_bytes = memory_bytes - buffer_bytes - background.array.memory_of_threads();
+        // A small read that waits for the array takes more for its tasks than for its data.
+        let task_bytes = (memory_bytes / 16).min(128 << 20);
+        let store_bytes = memory_bytes - buffer_bytes - task_bytes - background.array.memory_of_threads();
         Ok(Driver {
             host: Host::new(blockpool_host::Config { memory_bytes: store_bytes, ..config }, now),
             clients: Clients::new(poller.clone(), FIRST_CLIENT_TOKEN.., buffer_bytes),
@@ -312,7 +314,7 @@ impl Driver {
             Event::Linger(asker) => {
                 if let Phase::Serving = self.phase {
                     self.phase = Phase::Lingering;
-                    self.tell_host(Input::LogNow(true));
+                    self.tell_host(Input::Linger);
                 }
                 _ = asker.send(self.clients.has_guests());
             }

@@ -1,5 +1,6 @@
 //! A daemon that has been told to stop serves its guests for as long as it could not end, or no other daemon could take
-//! their disks. Meanwhile it logs every write at once. A wrong guess here costs only time.
+//! their disks. Meanwhile it logs every write at once, and closes or rescues its other disks. A wrong guess here costs
+//! only time.
 
 use super::mailbox::{Event, Mailbox};
 use blockpool_array::Array;

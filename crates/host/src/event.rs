@@ -75,8 +75,8 @@ pub enum Input {
     ImageChecked(Image),
     /// Close all disks' connections, and put all that this host holds on the array. The driver accepts no more clients.
     Leave,
-    /// While this holds, writes are logged without waiting for `redo.interval`.
-    LogNow(bool),
+    /// The host is to leave, but still serves its guests.
+    Linger,
     /// The time that `poll_timeout` gave has come.
     Timeout,
 }

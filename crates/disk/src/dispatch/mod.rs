@@ -188,9 +188,9 @@ impl Disks {
         self.table.shared.give_up_session(session);
     }
 
-    /// While this holds, writes are logged without waiting for the interval.
-    pub fn handle_log_now(&mut self, at_once: bool) {
-        self.table.shared.logs_at_once.set(at_once);
+    /// The host is to leave, but still serves its guests. It logs their writes at once, and puts its other disks away.
+    pub fn handle_linger(&mut self) {
+        self.table.shared.is_lingering.set(true);
         self.table.iter().for_each(Disk::notify);
     }
 
@@ -210,6 +210,11 @@ impl Disks {
 
     fn go_on_leaving(&mut self) {
         let shared = &self.table.shared;
+        if shared.is_lingering.get() {
+            for disk in self.table.iter().filter(|disk| duty::only_waits_for_etcd(disk)) {
+                duty::rescues_to_leave(disk).into_iter().for_each(|epoch| rescue::begin(disk, epoch));
+            }
+        }
         let Some(since) = shared.leaving_since.get().filter(|_| !self.has_left) else { return };
         if shared.io.now().since(since) >= LEAVE_WITHIN {
             for disk in self.table.iter() {

@@ -12,8 +12,8 @@ use blockpool_block::{
 use blockpool_store::{HomeOp, Position, Purpose, View};
 use futures::channel::oneshot;
 use futures::future::join_all;
-use std::ops::Range;
 use std::cell::Cell;
+use std::ops::Range;
 
 /// The array counts each started piece of this size as one op.
 const OP_BYTES: usize = 64 << 10;

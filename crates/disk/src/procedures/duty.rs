@@ -2,6 +2,7 @@
 //! costs only time.
 
 use super::{home, logging};
+use crate::interface::command::Trouble;
 use crate::interface::head::Head;
 use crate::state::disk::{Aim, Disk, State};
 use crate::state::mirror::{Mirror, Rescue};
@@ -101,6 +102,14 @@ pub(crate) fn next_resignation(disk: &Disk, state: &State) -> Option<Head> {
     let has_heir = disk.path.get() == Path::Lost && head.peers().iter().any(|peer| !peers.is_failing(*peer));
     let keeps_a_peer = state.troubles.look.is_some() && head.peers().iter().any(|peer| peers.is_leaving(*peer));
     (has_heir || keeps_a_peer).then(|| head.clone())
+}
+
+/// It can be neither closed nor taken over, and no guest can write to it here. So a seal stops nobody.
+pub(crate) fn only_waits_for_etcd(disk: &Disk) -> bool {
+    let (state, peers) = (disk.state(), disk.peers.borrow());
+    let can_commit = state.serving().is_some_and(|owner| !owner.head.peers().iter().any(|it| peers.is_failing(*it)));
+    let has_writer = state.connections.values().any(|connection| connection.is(Standing::Current));
+    state.troubles.look == Some(Trouble::NoEtcd) && !(can_commit && has_writer)
 }
 
 /// The logs that a stopping host rescues now. An owner that still uses this peer replaces it as soon as it can. Until

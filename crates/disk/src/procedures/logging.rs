@@ -71,7 +71,7 @@ fn next_step(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Step)> 
     }
     let is_pressed = owner.hurried > newest.through
         || owner.log.cuts() > 1
-        || disk.logs_at_once.get()
+        || disk.is_lingering.get()
         || disk.is_leaving()
         || owner.head.peers().iter().any(|peer| disk.peers.borrow().is_failing(*peer));
     let batch_at =

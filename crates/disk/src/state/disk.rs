@@ -331,7 +331,9 @@ impl State {
     pub fn idle_from(&self, shared: &Shared) -> Option<Time> {
         let is_attached_here = self.head()?.attachments.current.is_some_and(|it| it.host == shared.io.me.host);
         let is_unused = self.connections.values().all(|it| it.is(Standing::Revoked)) && self.waiters == 0;
-        is_unused.then(|| self.used_at + if is_attached_here { ATTACHED_IDLE_AFTER } else { IDLE_AFTER })
+        is_unused.then(|| {
+            self.used_at + if is_attached_here && !shared.is_lingering.get() { ATTACHED_IDLE_AFTER } else { IDLE_AFTER }
+        })
     }
 
     pub fn owner_of(&mut self, epoch: Epoch) -> Option<&mut Owner> {

@@ -35,7 +35,7 @@ pub(crate) struct Shared {
     pub path: Cell<Path>,
     /// Since when this host has been stopping.
     pub leaving_since: Cell<Option<Time>>,
-    pub logs_at_once: Cell<bool>,
+    pub is_lingering: Cell<bool>,
 }
 
 /// A session for writing home volumes, and the right to open the next (S13).
@@ -96,7 +96,7 @@ impl Shared {
             suspects_session: Session::default(),
             path: Cell::default(),
             leaving_since: Cell::default(),
-            logs_at_once: Cell::default(),
+            is_lingering: Cell::default(),
             config,
         }
     }

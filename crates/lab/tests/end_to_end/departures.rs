@@ -296,7 +296,9 @@ fn a_disk_that_a_leaving_host_could_only_log_is_written_back_unasked() {
     cluster.kill(Node::Host(0)).unwrap();
     assert!(cluster.terminate(Node::Host(1)).unwrap().unwrap().success());
     // The command refuses until the dead host's lease has ended.
-    wait_until("host 0 is fenced", || cluster.command(&["fence", "host-0", "--powered-off"]).start().finish().status.success());
+    wait_until("host 0 is fenced", || {
+        cluster.command(&["fence", "host-0", "--powered-off"]).start().finish().status.success()
+    });
     cluster.restart(Node::Host(1)).unwrap();
     wait_until("the volume has the writes", || cluster.volume("vm").starts_with(&content));
     cluster.wait_for_state("vm", "clean");

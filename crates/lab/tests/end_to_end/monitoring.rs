@@ -58,8 +58,7 @@ fn the_alerts_and_the_dashboard_name_only_what_a_host_exports() {
     };
     let (exported, missing): (Vec<_>, Vec<_>) = selectors(&text).into_iter().partition(is_exported);
     // These have a series for each case of their trouble. The tests of the fence agent and of attachments look at them.
-    let by_case =
-        ["blockpool_unfenced_disks", "blockpool_handover_wait_seconds", "blockpool_stranded_attachments"];
+    let by_case = ["blockpool_unfenced_disks", "blockpool_handover_wait_seconds", "blockpool_stranded_attachments"];
     let missing: Vec<_> = missing.into_iter().filter(|(name, _)| !by_case.contains(name)).collect();
     assert!(missing.is_empty() && exported.len() > 30, "missing: {missing:?}");
 }
