@@ -21,7 +21,7 @@ use crate::content::{BLOCK_BYTES, IMAGE_BYTES, IMAGES, Image, REGION_BYTES};
 use crate::desktops::{Assignment, Ledger, disk_name, image_name};
 use crate::stored;
 
-const CHECKS_AT_ONCE: usize = 4;
+const CHECKS_AT_ONCE: usize = 8;
 const CLEAN_LIMIT: Duration = Duration::from_secs(60);
 
 pub struct Volumes {
@@ -180,16 +180,23 @@ impl Volumes {
 
     /// Checks what the array holds of every desktop that has a ledger in this folder.
     pub fn check(&self, ledgers: &Path) -> Result<()> {
-        let folders = &self.folders()?;
-        let checks = Ledger::desktops_in(ledgers)?.into_iter().map(|desktop| async move {
+        let (folders, desktops) = (self.folders()?, Ledger::desktops_in(ledgers)?);
+        let check = async |desktop: u32| {
             let (disk, array) = (disk_name(desktop), Control::connect(self.array_address).await?);
             let written = match folders.get(&disk) {
                 Some(id) => stored::written(&array, *id).await.with_context(|| disk.clone())?,
                 None => written_to_volume(&array, &disk).await?,
             };
             compare(&disk, &written, &Ledger::load(&Ledger::path(ledgers, desktop))?)
-        });
-        self.runtime.block_on(futures::stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect())
+        };
+        let check_share = &|first: usize| {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            desktops.iter().skip(first).step_by(CHECKS_AT_ONCE).try_for_each(|desktop| runtime.block_on(check(*desktop)))
+        };
+        std::thread::scope(|scope| {
+            let threads: Vec<_> = (0..CHECKS_AT_ONCE).map(|first| scope.spawn(move || check_share(first))).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("checking doesn't panic"))
+        })
     }
 
     /// What a drained disk has written.
@@ -203,11 +210,9 @@ impl Volumes {
     }
 }
 
-/// For the bare array and the programs of 0.2.0 or earlier, where a disk is a volume. A label may follow its end.
+/// For the bare array and the programs of 0.2.0 or earlier, where a disk is a volume.
 async fn written_to_volume(array: &Control, volume: &str) -> Result<Vec<(BlockRange, Written)>> {
-    let of_disk =
-        array.written(volume).await?.into_iter().filter(|(block, _)| block * (BLOCK_BYTES as u64) < IMAGE_BYTES);
-    Ok(of_disk.map(|(block, content)| (block..block + 1, content)).collect())
+    Ok(array.written(volume).await?.into_iter().map(|(block, content)| (block..block + 1, content)).collect())
 }
 
 fn clone_by_command(lab: &Lab, clones: &[(String, String)]) -> Result<()> {

@@ -20,6 +20,7 @@ const NOT_COUNTED: &[&str] = &[
     ".blockpool/spare-room.",
     "/blockpool/latest-visit",
     "/blockpool/members/",
+    "/blockpool/runs/",
     "/blockpool/last-change/",
     "/blockpool/former-disks/",
 ];
