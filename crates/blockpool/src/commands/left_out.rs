@@ -31,7 +31,8 @@ pub(super) struct LeftOut {
 impl LeftOut {
     /// Otherwise only a volume's hidden name is left of it.
     pub fn is_described(&self) -> bool {
-        self.manifest.is_some() || self.head.is_some()
+        // A command that was interrupted before the manifest leaves a first head, under which no guest has written.
+        self.manifest.is_some() || self.head.as_ref().is_some_and(|head| head.epoch.number > 1)
     }
 
     pub fn is_disk(&self) -> bool {

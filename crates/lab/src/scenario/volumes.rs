@@ -191,7 +191,11 @@ impl Volumes {
         };
         let check_share = &|first: usize| {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            desktops.iter().skip(first).step_by(CHECKS_AT_ONCE).try_for_each(|desktop| runtime.block_on(check(*desktop)))
+            desktops
+                .iter()
+                .skip(first)
+                .step_by(CHECKS_AT_ONCE)
+                .try_for_each(|desktop| runtime.block_on(check(*desktop)))
         };
         std::thread::scope(|scope| {
             let threads: Vec<_> = (0..CHECKS_AT_ONCE).map(|first| scope.spawn(move || check_share(first))).collect();

@@ -14,7 +14,7 @@ use std::process::Command;
 
 /// The image that every lab has.
 pub const GOLDEN: &str = "golden";
-pub const RECOVER: &str = "recover --accept-data-loss";
+const RECOVER: &str = "recover --accept-data-loss";
 const REOPEN_DAMAGED: &str = "disk reopen NAME --accept-data-loss --accept-damage CODE";
 /// The seed of what a disk holds before its last write.
 const DRAINED: &str = "drained";
@@ -87,6 +87,7 @@ pub const CASES: &[Case] = &[
     Case {
         reach: Reach::Cluster,
         conclude: |site, name| site.run(&format!("drain {name}")).and_then(|()| site.start_hosts()),
+        labs: 4,
         ..case("fence host-2 --powered-off", disk_of_dead_host, Kind::DISK, Kind::DISK)
     },
     Case {
@@ -280,6 +281,8 @@ fn set_files_back(site: &Site, name: &str) -> Result<()> {
     copy(&folder, &earlier)?;
     fs::remove_dir_all(earlier.join("head"))?;
     write_half_and_close(site, name)?;
+    // Or a later power cut would bring back files that the owner has deleted.
+    site.cut_power(Default::default())?;
     for entry in fs::read_dir(&folder)? {
         Some(entry?.path()).filter(|path| path.is_file()).map(fs::remove_file).transpose()?;
     }

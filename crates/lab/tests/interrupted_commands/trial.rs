@@ -3,7 +3,7 @@
 //! A *trial* stops one run at one step. A *series* is the trials of one case and one way, at every step. It has one lab,
 //! in which the subjects of earlier trials stay, and it ends with the loss of etcd.
 
-use crate::cases::{self, Case, GOLDEN, RECOVER, Reach};
+use crate::cases::{self, Case, GOLDEN, Reach};
 use crate::gate::{Gate, Stop};
 use crate::inventory::{Inventory, is_in_a_bin, paths_under};
 use crate::site::{Ending, GatedRun, Site};
@@ -366,7 +366,7 @@ impl<'a> Bench<'a> {
 
     fn finish(&mut self) -> Result<()> {
         self.site.lose_etcd()?;
-        self.site.run(RECOVER)?;
+        self.site.run("recover")?;
         cases::replace_old_daemons(self.site)?;
         self.check(&Vec::from_iter(self.finished.keys())).context("after the recovery")?;
         while let Some(subject) = self.half_done.pop() {
