@@ -1,7 +1,7 @@
 //! The file back end on Linux's own NFS server and client.
 //!
 //! Each test here boots `scripts/nfs-machine`, and runs this same test program inside it. There it plays the
-//! `scenes`, which are ignored anywhere else. `BLOCKPOOL_SCENE=PART_OF_A_NAME` picks some of them, and
+//! `scenes`, which are ignored anywhere else. `BLOCKPOOL_SCENE=PART_OF_A_NAME|ANOTHER` picks some of them, and
 //! `BLOCKPOOL_BIN=DIR` tries the programs of another build.
 
 mod relay;
@@ -24,7 +24,7 @@ fn chosen_scenes() -> Vec<String> {
     let part_of_name = std::env::var("BLOCKPOOL_SCENE").unwrap_or_default();
     let listing = Command::new(std::env::current_exe().unwrap()).args(["--list", "nfs::scenes::"]).succeeds();
     let names = listing.lines().filter_map(|line| line.strip_suffix(": test"));
-    names.filter(|name| name.contains(&part_of_name)).map(str::to_owned).collect()
+    names.filter(|name| part_of_name.split('|').any(|part| name.contains(part))).map(str::to_owned).collect()
 }
 
 /// Boots one machine. Gives what it printed, as an error unless every one of the scenes has passed.
