@@ -11,6 +11,7 @@ import asyncio
 import bisect
 import collections
 import itertools
+import random
 import time
 from dataclasses import dataclass
 
