@@ -1602,14 +1602,18 @@ def etcd_lost_after_killed_deletes(rig):
 
 
 def _restore_etcd(rig, is_raised, in_a_power_cut):
-    """The copy calls two disks clean. They are written after it, and the others move."""
+    """The copy calls two disks clean. They are written after it, and the others move. It also lacks a clone, and has a disk that is then deleted."""
     rig.up()
     rig.usual_disks(moves=0.4)
+    rig.image("silver", Shape.whole(2))
+    rig.lab.operate("disk", "create", "gone", "--size", "1MiB")
     rig.boot()
     lab, member, quiet = rig.lab, rig.lab.etcd[0], ["tiny", "blank"]
     rig.stop_guests(quiet)
     rig.insist([P.CLEAN], "clean disks", lambda: not rig.drain(quiet) or [disk for disk in quiet if rig.row(disk)["state"] != "clean"], 30)
     old = _save_member(rig, member)
+    rig.disk("late", "silver", layout="layered")
+    lab.operate("disk", "delete", "gone")
     rig.start_guests()
     time.sleep(4)
     rig.hold_still()
@@ -1628,9 +1632,15 @@ def _restore_etcd(rig, is_raised, in_a_power_cut):
             for _ in range(2):
                 list(readers.map(lambda pair: rig.read_disk(*pair, limit=4), [(disk, host) for disk in quiet for host in lab.hosts]))
                 rig.set_habits(patience=2, moves=0.4)
-        rig.observe([P.RESTORED_ETCD], not rig.drain(limit=15), "a drain succeeded with a restored etcd")
-        is_made = lab.attempt("disk", "create", "new", "--size", MIB, limit=15)[0]
-        if not rig.observe([P.RESTORED_ETCD], not is_made, "a disk was made with a restored etcd"):
+        for disk in quiet:
+            if rig.drain([disk], limit=8):
+                rig.look(disk)
+        for words in [("disk", "create", "late", "--size", "1MiB", "--reuse-name"), ("image", "delete", "silver")]:
+            rig.observe([P.RESTORED_ETCD], not lab.attempt(*words, limit=15)[0], f"`{' '.join(words)}` succeeded, although etcd lacks a clone")
+        rig.observe([P.RESTORED_ETCD], not rig.ask("gone", lab.hosts[0], [(wire.READ, 0, BLOCK)], limit=4), "a deleted disk is served")
+        if lab.attempt("disk", "create", "new", "--size", "1MiB", limit=15)[0]:
+            problems = lab.status().get("problems")
+            rig.observe([P.RESTORED_ETCD], re.search(r"\blate\b", str(problems)), f"etcd is accepted, and `status` doesn't miss a clone: {problems}")
             lab.attempt("disk", "delete", "new", limit=15)
         if in_a_power_cut:
             lab.stop_waiting()

@@ -37,6 +37,7 @@ All others are kept, with their limits and timing.
 | `foreign_files` | P15 | ported | The files with a redo log's names are now beside the disks' folders |
 | `forgeries` | P60 | ported | The guest copies batches' headers and pages of the map |
 | `etcd_returns_amid_recover` | P14, P50 | ported | A paused host no longer holds `recover` up for good, so one that is killed after 16 s has ended the daemons. **Less:** guests must go on only after the earlier kills. No write may be lost, as before |
+| `etcd_restored…` | P11, P49 | ported | **Weaker,** as P49 is: a drain and `disk create` had to fail. Now a clone is made and a disk deleted after the backup. The clone must keep its name, its image and its writes, the deleted disk must not be served, and `status` must tell |
 | `upgrade` | P53 | kept | `upgrade_from_0_1_0`. `upgrade_from_0_2_0` is new |
 | The checker's `bad_block_costs_another` | P33 | ported | The block is unreadable, where it was old. Four doctored records are new |
 
