@@ -3,8 +3,8 @@
 use crate::commands::folders::Backup;
 use crate::commands::upgrade::OldDisk;
 use anyhow::{Context, Result, bail, ensure};
-use blockpool_array::identity_link;
 use blockpool_array::manifests::{self, Manifest, Newest, Unreadable};
+use blockpool_array::{DISKS_FOLDER, identity_link};
 use blockpool_block::{DiskId, Image, Volume, VolumeId};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -45,6 +45,8 @@ impl FromFolder {
                     let old = OldDisk::from_manifest(old, &images)?;
                     (old.volume.name.clone(), Found::Old(old.into()))
                 }
+                // An image has no folder, and its clones describe it too.
+                Err(_) if self.folder.join(DISKS_FOLDER).exists() && !self.has_folder(newest.name.volume) => continue,
                 Err(why) => {
                     unreadable = Some(format!(", and {} {why}", newest.name));
                     continue;
@@ -56,6 +58,10 @@ impl FromFolder {
         let identities = Vec::from_iter(found.iter().map(|(id, _)| id.as_str())).join(", ");
         ensure!(found.len() < 2, "{place} has several disks of that name; add --identity with one of {identities}");
         match (found.pop(), self.identity) {
+            // The unreadable one may be a later disk of the same name.
+            (Some(_), None) if let Some(unreadable) = &unreadable => bail!(
+                "{place} may have several disks of that name{unreadable}; add --identity with {identities} or the other's"
+            ),
             (Some((_, disk)), _) => Ok((disk, images)),
             (None, Some(id)) => Ok((Found::Folder(DiskId(id.0)), images)),
             _ if images.iter().any(|image| *image.volume.name == *name) => bail!("it is an image in {place}"),
@@ -63,9 +69,13 @@ impl FromFolder {
                 "{place} has no manifest of a disk of that name{}; to do without, add --identity with the name of the \
                  disk's folder in {}",
                 unreadable.unwrap_or_default(),
-                blockpool_array::DISKS_FOLDER
+                DISKS_FOLDER
             ),
         }
+    }
+
+    fn has_folder(&self, identity: VolumeId) -> bool {
+        self.folder.join(DISKS_FOLDER).join(identity.to_string()).exists()
     }
 
     /// Unless each of its blocks has a fingerprint, something else must show that the file is this volume (R33).

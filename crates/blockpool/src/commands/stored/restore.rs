@@ -125,8 +125,11 @@ async fn find_or_restore_image(operator: &Operator, restore: &Restore, disk: &St
             None if operator.array.has(name).await? => continue,
             Some(Named::Claimed(_)) | None => {}
         }
-        if !wanted.bad_blocks().await.is_empty() {
+        let bad_blocks: u64 = wanted.bad_blocks().await.iter().map(|range| range.end - range.start).sum();
+        if bad_blocks > 0 {
             let differs = format!("{} doesn't hold what its image {old} did", file.display());
+            // With so many it is not damaged, but another image.
+            ensure!(bad_blocks <= wanted.blocks() / 4, "{differs}; name an exact copy with --image");
             ensure!(
                 restore.tolerance.skips_bad_blocks,
                 "{differs}; name an exact copy with --image, or to have all other blocks, add --skip-bad-blocks"

@@ -1,4 +1,4 @@
-//! `blockpool upgrade`, on what the real programs of 0.1.0 have left in etcd and in their metadata volume.
+//! `blockpool upgrade FILE`, on what the real programs of 0.1.0 have left in etcd and in their metadata volume.
 
 use crate::harness::{Cluster, MIB, assert_same, random_bytes};
 use blockpool_lab::cluster::Backend;
@@ -38,7 +38,7 @@ fn served(cluster: &Cluster, disk: &str) -> Vec<u8> {
 }
 
 #[test]
-fn a_bitmap_becomes_the_block_map_and_one_that_is_damaged_or_anothers_lists_everything() {
+fn every_volume_is_adopted_as_it_is_whatever_its_bitmap_says() {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
     let damaged = OLD_SLOTS[1].replace("0702", "0701");
     let (image, volume) = old_array(&cluster, &[OLD_SLOTS[0], &damaged, OLD_SLOTS[0]]);
@@ -46,23 +46,19 @@ fn a_bitmap_becomes_the_block_map_and_one_that_is_damaged_or_anothers_lists_ever
     cluster.ok(&upgrade);
     cluster.ok(&upgrade);
 
-    let mut converted = image.clone();
-    for marked in [0..64 << 10, 512 << 10..640 << 10] {
-        converted[marked.clone()].copy_from_slice(&volume[marked]);
-    }
-    for (disk, expected) in [("vm1", &converted[..]), ("vm2", &volume), ("vm3", &volume), ("blank", &volume[..MIB])] {
+    for (disk, expected) in [("vm1", &volume[..]), ("vm2", &volume), ("vm3", &volume), ("blank", &volume[..MIB])] {
         assert_same(disk, &served(&cluster, disk), expected);
         assert_eq!(cluster.disk(disk)["write_through"], disk == "vm2");
-        assert_eq!(cluster.disk(disk)["linked"], false);
+        assert_eq!(cluster.disk(disk)["layout"], "plain");
     }
     assert_same("the image", &served(&cluster, "gold"), &image);
     let images = cluster.ok("image list --json");
-    assert!(images.contains("\"indexed\":true") && images.contains("\"clones\":3"), "{images}");
+    assert!(images.contains("\"indexed\":true"), "{images}");
     assert!(!cluster.volumes_dir().join("_blockpool-metadata").exists());
 }
 
 #[test]
-fn without_the_metadata_volume_every_block_is_listed() {
+fn the_metadata_volume_is_not_needed() {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
     let (_, volume) = old_array(&cluster, &[]);
     cluster.ok(&format!("upgrade {}", cluster.file("old.json", OLD_ETCD.as_bytes())));
@@ -70,28 +66,17 @@ fn without_the_metadata_volume_every_block_is_listed() {
 }
 
 #[test]
-fn a_bitmap_is_not_used_again_for_a_disk_that_has_been_released_since() {
+fn a_disk_that_has_been_written_and_released_since_a_failed_run_keeps_its_writes() {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
-    let (_, volume) = old_array(&cluster, &OLD_SLOTS);
+    let (_, mut volume) = old_array(&cluster, &OLD_SLOTS);
     let upgrade = format!("upgrade {}", cluster.file("old.json", OLD_ETCD.as_bytes()));
     fs::rename(cluster.volumes_dir().join("blank"), cluster.path("blank")).unwrap();
     assert!(cluster.fails(&upgrade).contains("blank"));
+    volume[2 * MIB..].fill(2);
+    cluster.write(0, "vm1", 2 * MIB, &volume[2 * MIB..]);
     cluster.ok("disk release vm1");
     fs::rename(cluster.path("blank"), cluster.volumes_dir().join("blank")).unwrap();
     cluster.ok(&upgrade);
-    assert_same("the disk", &served(&cluster, "vm1"), &volume);
-}
-
-#[tokio::test]
-async fn a_bitmap_is_used_only_once_even_if_etcd_has_forgotten_the_release() {
-    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
-    let (_, volume) = old_array(&cluster, &OLD_SLOTS);
-    let upgrade = format!("upgrade {}", cluster.file("old.json", OLD_ETCD.as_bytes()));
-    fs::remove_file(cluster.volumes_dir().join("blank")).unwrap();
-    assert!(cluster.fails(&upgrade).contains("blank"));
-    cluster.ok("disk release vm1");
-    cluster.connect_etcd().await.prune_tombstones(Duration::ZERO).await.unwrap();
-    assert!(cluster.fails(&upgrade).contains("blank"));
     assert_same("the disk", &served(&cluster, "vm1"), &volume);
 }
 
