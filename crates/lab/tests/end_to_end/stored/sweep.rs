@@ -62,7 +62,7 @@ fn drained_disks(cluster: &Cluster, layouts: &[&str]) -> Vec<Disk> {
         cluster.ok(&format!("disk durable-flush {name} on"));
         Disk { name, seed: 100 * number, states: vec![image.clone()] }
     };
-    let mut disks = Vec::from_iter((0..).zip(layouts).map(new));
+    let mut disks = Vec::from_iter((0u64..).zip(layouts).map(new));
     for (writes, copy) in [([0..8, 20..25, 10..12], Some("older")), ([4..9, 12..15, 21..23], None)] {
         for disk in &mut disks {
             let attached = cluster.attach_on(0, &disk.name);

@@ -4,10 +4,9 @@ use crate::harness::{Cluster, MIB, assert_same, random_bytes};
 use blockpool_lab::cluster::Backend;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
 
 /// It has the image `gold` of 4 MiB, its clones `vm1` to `vm3`, the disk `blank`, and the deleted clone `gone`.
-const OLD_ETCD: &str = include_str!("upgrading/etcd-0.1.0.json");
+const OLD_ETCD: &str = include_str!("etcd-0.1.0.json");
 /// The slots of `vm1` to `vm3`. Each marks the first 64 KiB, and 128 KiB from 512 KiB on.
 const OLD_SLOTS: [&str; 3] = [
     "af75916d4623e1c2098e1f669d7d21187c26bd40162059ca32dc18da0cfbd9710f0000009c9881b2d6b4d7ae59040200010702",
