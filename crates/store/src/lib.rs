@@ -66,6 +66,6 @@ pub use position::{Epoch, Position};
 pub use rescue::rescue;
 pub use salvage::Salvage;
 pub use settings::Settings;
-pub use upkeep::{Chore, Job, Prepared};
+pub use upkeep::{Chore, Job, Prepared, confirm};
 pub use view::View;
 pub use writer::{Writer, create};

@@ -10,6 +10,9 @@ use crate::output::Numbers;
 use crate::position::{Epoch, Position};
 use crate::settings::Settings;
 
+/// A new segment costs a few ops, and one more to delete.
+const WORTH_FREEING_BYTES: u64 = 1 << 20;
+
 pub(crate) struct Log {
     pub numbers: Numbers,
     pub settings: Settings,
@@ -48,6 +51,13 @@ impl Log {
             Err(_) => {}
         }
         result
+    }
+
+    /// No job drops the segment that batches go to, so this lets its room be freed.
+    pub fn leave_segment(&mut self) {
+        if matches!(self.next, Next::After(last) if last.bytes().end >= WORTH_FREEING_BYTES) {
+            self.next = Next::NewSegment;
+        }
     }
 
     fn place(&self, draft: &Draft) -> Result<Preamble> {

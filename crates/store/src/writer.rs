@@ -92,6 +92,10 @@ impl Writer {
         if self.view.position() == self.view.checkpoint() {
             return Ok(self.view.clone());
         }
+        // Write-back can then drop all that it has copied.
+        if self.view.home().is_some() {
+            self.log.leave_segment();
+        }
         let checkpoint = self.with_tail(io, self.last_checkpoint(), self.frozen_layers()).await?;
         self.write_checkpoint(io, checkpoint, self.view.sequence()).await
     }
@@ -174,7 +178,7 @@ impl Writer {
         let settings = Settings { slack_bytes: 0, ..self.log.settings };
         let may_gain =
             self.view.position() != self.view.checkpoint() || is_cleaning_due(&self.view.0.checkpoint, &settings);
-        may_gain.then(|| self.start(Chore::Clean, counted, settings))?
+        may_gain.then(|| self.start(Chore::Clean, counted, settings))?.inspect(|_| self.log.leave_segment())
     }
 
     fn start(&mut self, chore: Chore, counted: Position, settings: Settings) -> Option<Job> {

@@ -8,6 +8,9 @@ use crate::state::mirror::Rescue;
 use blockpool_block::{BLOCK_BYTES, Standing, Time};
 use std::time::Duration;
 
+/// Long enough for monitoring to see it.
+const FAILED_READ_SHOWS_FOR: Duration = Duration::from_secs(600);
+
 pub(crate) fn of_disk(disk: &Disk) -> DiskStatus {
     let (state, now) = (disk.state(), disk.io.now());
     let status = |epoch, role, entries: usize, oldest: Option<Time>| LogStatus {
@@ -26,7 +29,7 @@ pub(crate) fn of_disk(disk: &Disk) -> DiskStatus {
         status(*epoch, role, entries, Some(sealed.oldest_write).filter(|_| entries > 0))
     });
     let incoming = state.connections.values().filter(|connection| connection.is(Standing::Incoming));
-    let Troubles { look, takeover, folder, logging, upkeep } = &state.troubles;
+    let Troubles { look, takeover, folder, logging, upkeep, read_failed_at } = &state.troubles;
     DiskStatus {
         id: disk.id(),
         head: state.head().cloned(),
@@ -37,6 +40,7 @@ pub(crate) fn of_disk(disk: &Disk) -> DiskStatus {
             .collect(),
         short_of_copies: state.serving().is_some_and(|it| disk.peers.borrow().flaws(now, it.head.peers()).missing > 0),
         throttled: state.serving().and_then(|owner| owner.throttled),
+        has_failed_reads: read_failed_at.is_some_and(|at| now.since(at) < FAILED_READ_SHOWS_FOR),
         trouble: [look, takeover, folder, logging, upkeep].into_iter().flatten().next().cloned(),
     }
 }

@@ -22,6 +22,8 @@ pub struct DiskStatus {
     pub short_of_copies: bool,
     pub throttled: Option<Throttled>,
     pub trouble: Option<Trouble>,
+    /// A client on this host has lately asked for a block that is damaged or unreadable (D1).
+    pub has_failed_reads: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

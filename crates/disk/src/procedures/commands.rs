@@ -1,6 +1,6 @@
 //! Carries out operators' commands.
 
-use super::array::{Array, Patient};
+use super::array::{Array, Patient, open};
 use super::ask::{ask, ask_patiently};
 use super::logging::replaces_content;
 use super::queries::{confirm_ownership, query};
@@ -15,7 +15,7 @@ use crate::runtime::signal::race;
 use crate::state::disk::{Aim, Disk, State};
 use crate::state::owner::Alteration;
 use blockpool_block::{AttachmentChange, Folder, FolderOp};
-use blockpool_store::{Change, Description, Epoch, View};
+use blockpool_store::{Change, Description, Epoch, Position, View};
 use futures::channel::oneshot;
 
 /// Publishing a folder may be repeated, and an error leaves open whether the disk exists.
@@ -131,6 +131,7 @@ async fn drain(disk: &Disk) -> Result<Head> {
         let Some((head, Finding::Durable(position))) = query(disk, &Query::WriteBack).await else {
             return Err(CommandError::Deleted);
         };
+        confirm_files(disk, &head, position).await?;
         // D3.
         raise(disk, &head, Some(position)).await?;
         drop(waiting);
@@ -144,6 +145,18 @@ async fn drain(disk: &Disk) -> Result<Head> {
         // A client has left a write behind that may wait for a dead peer. A takeover commits it.
         insist(disk, Aim::Open).await?;
     }
+}
+
+/// A drain that had nothing to write has not seen whether the array has gone back. An owner that has gone on has.
+async fn confirm_files(disk: &Disk, head: &Head, position: Position) -> Result<()> {
+    let newest = || disk.state().serving().and_then(|owner| owner.view().cloned());
+    let confirmed = async {
+        let view = if let Some(view) = newest() { view } else { open(disk, position).await? };
+        blockpool_store::confirm(&Array::of(disk), &view).await
+    };
+    let Err(error) = confirmed.await else { return Ok(()) };
+    let has_gone_on = look(disk).await? != *head || newest().is_some_and(|view| view.position() > position);
+    if has_gone_on { Ok(()) } else { Err(error.into()) }
 }
 
 /// A reset or revert is written only in the epoch that has removed the attachments (D12).

@@ -53,7 +53,10 @@ pub(crate) async fn read(disk: &Disk, range: BlockRange) -> Option<Vec<Block>> {
         let part = start..range.end.min(start + MESSAGE_BLOCKS as u64);
         match query(disk, &Query::Read(part.clone())).await? {
             (_, Finding::Blocks(blocks)) if blocks.len() as u64 == part.end - part.start => Some(blocks),
-            _ => None,
+            _ => {
+                disk.state().troubles.read_failed_at = Some(disk.io.now());
+                None
+            }
         }
     }));
     Some(parts.await.into_iter().collect::<Option<Vec<_>>>()?.concat())

@@ -117,6 +117,8 @@ pub(crate) struct Troubles {
     /// Only the owner sets these two.
     pub logging: Option<Trouble>,
     pub upkeep: Option<Trouble>,
+    /// This is never cleared, and holds nothing up.
+    pub read_failed_at: Option<Time>,
 }
 
 impl Troubles {

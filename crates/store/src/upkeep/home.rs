@@ -8,7 +8,7 @@ use crate::error::{Error, Result};
 use crate::extent::{Content, Extent};
 use crate::file::FileId;
 use crate::files::{Files, side_by_side};
-use crate::io::{HomeOp, Io};
+use crate::io::{HomeOp, Io, Purpose};
 use crate::map::{LayerBuilder, Map};
 use crate::output::Output;
 use crate::view::View;
@@ -98,6 +98,15 @@ async fn segments_that_fit<I: Io>(
         before == 0 || blocks <= room_blocks
     });
     Ok(Some(fitting.collect()))
+}
+
+/// Fails if the folder lacks the view's position now, or its home volume a block of the last write-back (D2, D13). So
+/// it may also fail for a view that is no longer the newest.
+pub async fn confirm(io: &impl Io, view: &View) -> Result<()> {
+    let files = view.files(io, Purpose::Logging);
+    crate::batch::confirm(files, view.position(), false).await?;
+    let Some(volume) = view.home() else { return Ok(()) };
+    compare(files, volume, earlier_sample(files, view).await.as_slice()).await
 }
 
 /// A block of the pass before that hasn't been written since. It shows a volume that has gone back.
