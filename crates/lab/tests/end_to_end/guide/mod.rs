@@ -10,6 +10,7 @@ mod recovery;
 mod running_vms;
 mod site;
 mod trouble;
+mod upgrading;
 
 use blockpool_lab::abilities::Ability;
 use page::Procedure;
@@ -17,6 +18,7 @@ use page::Procedure;
 const README: &str = "README.md";
 const OPERATIONS: &str = "docs/operations.md";
 const POWER_CUTS: &str = "docs/power-cuts.md";
+const UPGRADING: &str = "docs/upgrading.md";
 const RECOVERY: &str = "docs/recovery.md";
 
 /// Makes a test of each function, which is given what stands under these headings and has to run all of it.
@@ -43,7 +45,6 @@ procedures! {
     running_vms::files_are_adopted_backed_up_and_released: OPERATIONS, ["Existing disks and backups"];
     running_vms::blockpool_is_taken_out: OPERATIONS, ["Taking blockpool out"];
     maintenance::hosts_are_upgraded_under_their_guests: OPERATIONS, ["Restarting or upgrading"];
-    maintenance::a_cluster_of_0_1_0_is_upgraded: OPERATIONS, ["Upgrading from 0.1.0"];
     maintenance::a_host_is_taken_out: OPERATIONS, ["Taking a host out"];
     maintenance::a_host_gets_a_new_address: OPERATIONS, ["A new address"];
     maintenance::the_site_is_shut_down_and_started: OPERATIONS, ["Shutting the site down"];
@@ -51,8 +52,11 @@ procedures! {
     trouble::a_dead_host_and_a_killed_writer_lose_nothing: OPERATIONS, ["Is it safe on my storage?"];
     trouble::a_write_through_disk_is_freed_before_the_fence: OPERATIONS, ["While a former owner is unfenced"];
     trouble::the_advice_for_alerts_brings_disks_back: OPERATIONS, ["Alerts"];
+    upgrading::a_cluster_of_0_2_0_is_upgraded: UPGRADING, ["From 0.2.0"];
+    upgrading::an_array_of_0_2_0_is_upgraded_without_its_etcd: UPGRADING, ["If the old etcd is lost"];
+    upgrading::a_cluster_of_0_1_0_is_upgraded: UPGRADING, ["From 0.1.0"];
     power_cuts::each_setting_keeps_what_it_promises: POWER_CUTS, ["What a power cut loses", "After a power cut"];
-    power_cuts::damaged_and_old_redo_logs_are_given_up: POWER_CUTS, ["A damaged redo log"];
+    power_cuts::damaged_and_old_files_are_given_up: POWER_CUTS, ["Damaged or old files"];
     power_cuts::snapshots_are_taken_and_restored: POWER_CUTS, ["Snapshots on the array"];
     recovery::etcd_is_lost_under_running_guests: RECOVERY, ["Empty etcd", "Recover"];
     recovery::etcd_is_lost_with_one_host: RECOVERY, ["Recover without some hosts"];

@@ -12,11 +12,10 @@ pub fn each_setting_keeps_what_it_promises(guide: &Procedure) {
     site.run(guide.quoted("durable-flush").with("NAME", "vm2"));
     site.run(guide.quoted("write-through").with("NAME", "vm3"));
     let reopen = guide.next("disk reopen");
-    // The first cut finds a host taking a clean disk over. Hiding the disk's redo log until then holds that up.
-    site.sh(ANY, "blockpool disk create starting --size 1MiB; dd if=$(ls /srv/blockpool/_redo.starting.*) of=notes bs=64k count=1");
-    let put_notes =
-        |from| format!("dd if={from} of=$(ls /srv/blockpool/_redo.starting.*) bs=64k count=1 conv=notrunc,fsync");
-    site.sh(ANY, &format!("{}; ! blockpool drain starting", put_notes("/dev/zero")));
+    // The first cut finds a host opening a closed disk. Hiding the disk's files until then holds that up.
+    site.sh(ANY, "blockpool disk create starting --size 1MiB");
+    let folder = format!("/srv/blockpool/{}", site.disk("starting")["folder"].as_str().unwrap());
+    site.sh(ANY, &format!("mkdir hidden; mv {folder}/*.* hidden; timeout 10 blockpool disk attach starting || true"));
     let (all, two) = (&HOSTS[..], &HOSTS[..2]);
     for (hosts_that_return, fences_late) in [(all, false), (two, false), (all, false), (two, true)] {
         let drained = guests[0].acknowledged();
@@ -27,7 +26,7 @@ pub fn each_setting_keeps_what_it_promises(guide: &Procedure) {
 
         site.power_on(hosts_that_return);
         site.wait_until_serving(hosts_that_return);
-        site.sh(ANY, &put_notes("notes"));
+        site.sh(ANY, &format!("! ls hidden/* || {{ mv hidden/* {folder}; sync {folder} {folder}/*; }}"));
         if fences_late {
             reopen_in_vain(&site, reopen.clone());
         }
@@ -57,6 +56,7 @@ pub fn snapshots_are_taken_and_restored(guide: &Procedure) {
     vm3.history.assert_had("the volume alone", &fs::read(site.path("snapshot/vm3")).unwrap(), written_through);
 
     let in_flight = vm1.acknowledged() + 1;
+    let export = guide.next("disk export");
     site.run(guide.next("--as vm1-old"));
     let restored = site.content("hv3", "vm1-old");
     assert!(history.assert_had("the restored disk", &restored, drained) <= in_flight, "the disk has not gone back");
@@ -66,6 +66,8 @@ pub fn snapshots_are_taken_and_restored(guide: &Procedure) {
 
     // A snapshot that turns out to be unusable must not cost the disk.
     let (in_place, now) = (guide.next("disk delete vm1"), site.content("hv3", "vm1"));
+    site.sh(ANY, export.script());
+    assert!(["now.raw", "then.raw"].map(|file| fs::read(site.home(ANY).join(file)).unwrap()) == [&now[..], &restored]);
     assert!(!site.start(ANY, &in_place.script().replace("/snapshot", "/tmp")).finish().status.success());
     site.assert_holds("hv3", "vm1", &now);
     site.run(in_place);
@@ -73,30 +75,28 @@ pub fn snapshots_are_taken_and_restored(guide: &Procedure) {
     assert_nothing_lost(&site, "array", [Guest::start(&site, "hv3", "vm1", restored), beside, vm2, vm3]);
 }
 
-pub fn damaged_and_old_redo_logs_are_given_up(guide: &Procedure) {
+pub fn damaged_and_old_files_are_given_up(guide: &Procedure) {
     let site = Site::install();
     let earlier = start_guests(&site).map(Guest::stop);
-    // The first row of the table is for a volume that holds the whole disk, which a linked clone's doesn't.
-    site.detach("vm1");
-    site.sh(ANY, "blockpool disk release vm1; blockpool disk adopt vm1");
     site.sh(ANY, "blockpool drain");
     site.snapshot_array();
-    let [vm1, _, vm3] = restart_guests(&site, earlier.clone()).map(Guest::stop);
+    let [vm1, _, _] = restart_guests(&site, earlier.clone()).map(Guest::stop);
     site.sh(ANY, "blockpool drain");
+    let check = guide.next("disk check");
+    site.run(check.clone());
 
-    // One disk for each row of the table: a redo log is missing, a whole disk is old, and only a redo log is old.
-    let [log1, log2, log3] = ["vm1", "vm2", "vm3"].map(|disk| site.disk(disk)["redo_log"].as_str().unwrap().to_owned());
-    site.sh(
-        ANY,
-        &format!("rm /srv/blockpool/{log1}; cd /snapshot; cp --sparse=always vm2 {log2} {log3} /srv/blockpool/"),
-    );
-    assert!(!site.start(ANY, guide.quoted("blockpool drain").script()).finish().status.success());
-    for (disk, option) in [("vm1", ""), ("vm2", ""), ("vm3", guide.quoted("--volume-only").script())] {
-        assert_eq!(site.disk(disk)["state"], "waiting", "the drain should have found {disk}");
-        let output = site.run(guide.quoted("disk reopen").with("NAME", &format!("{disk} {option}")));
+    // A clone loses one copy of its headers. Another, and a plain disk with its volume, become old copies.
+    let [one, two, three] = ["vm1", "vm2", "vm3"].map(|disk| site.disk(disk)["folder"].as_str().unwrap().to_owned());
+    let go_back = format!("rm -r {two} {three}; cd /snapshot; cp -r --parents {two} {three} vm3 /srv/blockpool/");
+    site.sh(ANY, &format!("cd /srv/blockpool; rm {one}/*.header; {go_back}"));
+    let checked = site.start(ANY, check.script()).finish();
+    assert!(checked.stderr.contains("3 of 3 are not sound"), "{checked:?}");
+    for disk in ["vm2", "vm3"] {
+        let refusal = site.start(ANY, guide.quoted("disk reopen").with("NAME", disk).script()).finish().stderr;
+        let code = refusal.split_once("--accept-damage ").expect(&refusal).1.split_whitespace().next().unwrap();
+        let output = site.run(guide.quoted("disk reopen").with("NAME", &format!("{disk} --accept-damage {code}")));
         assert!(output.contains(disk), "{output}");
     }
-    site.sh(ANY, "ls /srv/blockpool/damaged-redo.vm3.*");
-    let [_, vm2, _] = earlier;
+    let [_, vm2, vm3] = earlier;
     assert_nothing_lost(&site, "array", restart_guests(&site, [vm1, vm2, vm3]));
 }

@@ -159,6 +159,8 @@ fn a_check_names_what_is_unreadable_and_also_damage_that_costs_nothing_yet() {
     cluster.ok("disk clone image --from rotten");
     let disks = ["sound", "segment", "map", "written", "unwritten", "image"];
     disks.iter().for_each(|disk| write_and_drain(&cluster, disk, &content));
+    // So many batches take a checkpoint, which writes the map.
+    let _guest = log(&cluster, "map", &[(0, &content[..BLOCK]); 33]);
     let (segment, offset) = place_of(cluster.folder("segment"), &content[3 * BLOCK..]);
     flip(segment, offset);
     flip(cluster.files_of("map", ".map2").pop().unwrap(), 10);

@@ -71,7 +71,8 @@ fn a_copy_that_is_mounted_under_a_running_owner_is_not_read() {
         let mut guest = cluster.start_guest(1, disk);
         assert_same("the first block", &guest.read(0, BLOCK), &new[..BLOCK]);
         exchange(&cluster, "copy", "real");
-        assert_does_not_succeed(&cluster, "drain", disk);
+        // Until a host notices the new mount, it goes on using the right folder.
+        wait_until("a drain is refused", || cluster.run(&["drain", disk]).is_err());
         assert_same("the other disk", &cluster.connect(1, "unchanged").read(0, MIB), &[7; MIB]);
         assert_reads_nothing_else(&cluster, &mut guest, disk, &new, || exchange(&cluster, "real", "copy"));
     }

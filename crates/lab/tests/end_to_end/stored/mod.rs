@@ -48,11 +48,20 @@ fn write_and_drain(cluster: &Cluster, disk: &str, content: &[u8]) {
 /// Leaves each piece in a batch of its own, with no checkpoint after it, for as long as the guest stays.
 fn log(cluster: &Cluster, disk: &str, pieces: &[(usize, &[u8])]) -> nbd::Client {
     cluster.ok(&format!("disk durable-flush {disk} on"));
-    let mut guest = cluster.start_guest(0, disk);
+    let mut guest = start_settled_guest(cluster, disk);
     for (offset, bytes) in pieces {
         guest.write(*offset, bytes);
         guest.flush();
     }
+    guest
+}
+
+/// A plain disk's first write has its owner named as the volume's writer, which takes a checkpoint and a write-back.
+fn start_settled_guest(cluster: &Cluster, disk: &str) -> nbd::Client {
+    let mut guest = cluster.start_guest(0, disk);
+    let first = guest.read(0, BLOCK);
+    guest.write(0, &first);
+    cluster.ok(&format!("drain {disk}"));
     guest
 }
 

@@ -373,7 +373,10 @@ fn adoption_refuses_a_volume_that_a_manifest_or_a_folder_claims_and_removes_no_s
         write_and_drain(&cluster, disk, &[2; MIB]);
         cluster.ok(&format!("disk release {disk}"));
         if cluster.run(&["disk", "adopt", disk]).is_err() {
-            cluster.fails(&format!("disk restore {disk} --from {} --as back --identity {identity}", array.display()));
+            let (file, from) = (cluster.path(disk), array.to_str().unwrap());
+            if cluster.run(&["disk", "export", disk, &file, "--from", from, "--identity", &identity]).is_ok() {
+                assert_same("the earlier disk, from its own volume,", &fs::read(file).unwrap(), &content);
+            }
             cluster.ok(&format!("disk adopt {disk} --volume-only"));
         }
         cluster.assert_holds(1, disk, &[2; MIB]);

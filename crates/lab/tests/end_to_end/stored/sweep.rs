@@ -47,7 +47,7 @@ impl Disk {
 
     /// Leaves three batches after the last checkpoint.
     fn go_on(&mut self, cluster: &Cluster) -> nbd::Client {
-        let mut guest = cluster.start_guest(0, &self.name);
+        let mut guest = start_settled_guest(cluster, &self.name);
         [(0..2, false), (13..14, true), (1..4, false)].into_iter().for_each(|it| self.write(&mut guest, it.0, it.1));
         guest
     }
