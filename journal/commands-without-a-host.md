@@ -26,7 +26,8 @@ What nothing can notice: a folder that is old as a whole, and a volume that was 
 `end_to_end/stored/sweep.rs` garbles, zeroes, sets back and cuts each block of each file of a disk that real hosts have written, and removes, misnames and sets back each file.
 That includes the head, the volume, the image, its index and the manifests. A sample of 28 harms is played under a connected guest, and 28 more across a power cut and a reopen.
 
-FIGURES
+One run played 1,343 harms on four disks. `export` refused 503 and gave the right disk for all others. `check` failed for those 503, and for 395 more that had cost nothing yet.
+The rest hit bytes that nothing needs. The four sweeps took 19 to 27 s each, side by side on a busy machine.
 
 The sweep found no wrong data. Porting the older, hand-picked tests found three gaps that the simulator could not show:
 
