@@ -21,7 +21,7 @@ mod fleet;
 mod floods;
 mod folders;
 mod formats;
-// mod guide;
+mod guide;
 mod health;
 mod identity;
 mod in_and_out;

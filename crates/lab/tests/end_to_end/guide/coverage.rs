@@ -9,8 +9,8 @@ use clap::{CommandFactory, Parser};
 use pulldown_cmark::{Event, Tag};
 
 /// Pages under docs/ that tell an operator to do nothing. Any other, a new one too, is a part of the guide.
-const FOR_DEVELOPERS: [&str; 9] =
-    ["architecture", "audit", "design", "lab", "promises", "results", "results-fleet", "scenarios", "store-format"];
+const FOR_DEVELOPERS: [&str; 8] =
+    ["architecture", "design", "lab", "promises", "results", "results-fleet", "scenarios", "store-format"];
 
 /// Says what commands promise, and names the tests behind that.
 const ONLY_DESCRIBES: &str = "docs/guarantees.md";

@@ -166,7 +166,8 @@ pub fn disks_are_deleted_and_their_neighbours_spared(guide: &Procedure) {
 
     site.run(delete);
     assert_nothing_lost(&site, "array", [neighbour]);
-    assert_eq!(site.sh(ANY, "cd /srv/blockpool; find . -name '*vm[123]*'"), "./vm1.data\n");
+    let left = site.sh(ANY, "cd /srv/blockpool; find . -name '*vm[123]*'; ls -d _blockpool-disks/*");
+    assert_eq!(left.trim(), site.disk("vm1.data")["folder"]);
 }
 
 pub fn files_are_adopted_backed_up_and_released(guide: &Procedure) {
@@ -222,7 +223,7 @@ async fn blockpool_is_not_taken_out_beside_a_disk_that_is_half_released() {
     cluster.ok("disk create vm --size 1MiB");
     assert_eq!(on_lab(&cluster, check).trim(), "false");
     let etcd = cluster.connect_etcd().await;
-    let Some(blockpool_host::Export::Disk(disk)) = etcd.lookup("vm").await.unwrap() else { panic!("it is gone") };
+    let disk = etcd.name("vm").await.unwrap().unwrap();
     etcd.claim_disk(&disk, Fate::Kept).await.unwrap().unwrap();
     assert_eq!(on_lab(&cluster, check).trim(), "false");
     cluster.ok("disk release vm");
