@@ -182,8 +182,13 @@ pub fn desktop_image() -> Vec<u8> {
 
 /// Imports the image `desktop`, and starts a guest on each host: vm1 and vm2 on clones, and vm3 on a blank disk.
 pub fn start_guests(site: &Site) -> [Guest; 3] {
+    start_guests_on(site, "--layered")
+}
+
+pub fn start_guests_on(site: &Site, layout_of_clones: &str) -> [Guest; 3] {
     std::fs::write(site.home(ANY).join("desktop.raw"), desktop_image()).unwrap();
-    site.sh(ANY, "blockpool image import desktop desktop.raw; blockpool disk clone vm1 vm2 --from desktop");
+    site.sh(ANY, "blockpool image import desktop desktop.raw");
+    site.sh(ANY, &format!("blockpool disk clone vm1 vm2 --from desktop {layout_of_clones}"));
     site.sh(ANY, &format!("blockpool disk create vm3 --size {DISK_BYTES}"));
     let disks = [("vm1", desktop_image()), ("vm2", desktop_image()), ("vm3", vec![0; DISK_BYTES])];
     restart_guests(site, disks.map(|(disk, content)| (disk.to_owned(), content)))

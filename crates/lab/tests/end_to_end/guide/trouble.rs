@@ -1,6 +1,6 @@
 //! What the guide tells an operator to do when a host fails or an alert fires.
 
-use super::guest::{DeadGuest, Guest, assert_nothing_lost, desktop_image, start_guests};
+use super::guest::{DeadGuest, Guest, assert_nothing_lost, desktop_image, start_guests_on};
 use super::page::{Code, Procedure};
 use super::site::{ANY, FenceAgent, HOSTS, Site};
 use crate::harness::wait_until;
@@ -41,7 +41,7 @@ fn fail_over(site: &Site, guest: Guest, fence: Code) -> Guest {
 
 pub fn a_dead_host_and_a_killed_writer_lose_nothing(guide: &Procedure) {
     let site = Site::install_with(FenceAgent::None);
-    let [vm1, vm2, vm3] = start_guests(&site);
+    let [vm1, vm2, vm3] = start_guests_on(&site, "--plain");
     let vm1 = fail_over(&site, vm1, guide.quoted("blockpool fence HOST"));
     site.power_on(&["hv1"]);
     site.wait_until_healthy();
@@ -78,7 +78,7 @@ pub fn a_dead_host_and_a_killed_writer_lose_nothing(guide: &Procedure) {
 
 pub fn a_write_through_disk_is_freed_before_the_fence(guide: &Procedure) {
     let site = Site::install_with(FenceAgent::None);
-    let [vm1, vm2, vm3] = start_guests(&site);
+    let [vm1, vm2, vm3] = start_guests_on(&site, "--plain");
     site.sh(ANY, "blockpool disk write-through vm1 on");
     site.power_off(&["hv1"]);
     let dead = vm1.died();
@@ -102,7 +102,7 @@ pub fn reopen_in_vain(site: &Site, reopen: Code) {
 
 pub fn the_advice_for_alerts_brings_disks_back(guide: &Procedure) {
     let site = Site::install_with(FenceAgent::None);
-    let [vm1, vm2, vm3] = start_guests(&site);
+    let [vm1, vm2, vm3] = start_guests_on(&site, "--plain");
     let guests = [fail_over(&site, vm1, guide.quoted("blockpool fence HOST")), vm2, vm3];
 
     // What a drain has covered outlives every host.
