@@ -1,5 +1,6 @@
 //! The real code passes, and the trials reach what they are for.
 
+use blockpool_sim::scale::{Trouble, measure};
 use blockpool_sim::{run, search};
 
 const THREADS: usize = 2;
@@ -53,4 +54,10 @@ fn a_seed_plays_the_same_every_time() {
     for seed in 0..10 {
         assert_eq!(run(seed, false), run(seed, false));
     }
+}
+
+#[test]
+fn a_fleet_boots_and_drains_while_hosts_fail() {
+    measure(16, Trouble::Crashes, 0).unwrap();
+    measure(16, Trouble::Lapses, 0).unwrap();
 }

@@ -157,6 +157,7 @@ pub(crate) fn handle_reply(table: &Table, peer: Incarnation, reply: HeartbeatRep
 
     let mut link = shared.link(peer);
     link.ended = ended;
+    link.handle_room(reply.room_bytes);
     link.handle_lease(reply.term, reply.asked_at.min(now));
     if link.handle_credit(reply.credit) {
         shared.touch_throttled();

@@ -56,9 +56,7 @@ pub(crate) fn of_host(table: &Table, tasks: usize) -> Stats {
         mirrored_bytes: memory.mirrored.bytes() as u64,
         inherited_bytes: memory.inherited.bytes() as u64,
         pinned_bytes: memory.store.pinned_bytes() as u64,
-        drain_estimate: Duration::from_secs_f64(
-            memory.own.bytes() as f64 / shared.admission.borrow().bytes_per_second(),
-        ),
+        drain_estimate: shared.admission.borrow().time_to_log(memory.own.bytes()),
         paced_ops_per_second: shared.pacer.borrow().ops_per_second(now),
         tasks: tasks as u64,
         ..counts

@@ -76,7 +76,13 @@ impl Allowance {
 }
 
 impl Admission {
-    pub fn bytes_per_second(&self) -> f64 {
+    /// At the pace that logging has had. Before it has had any, at the pacer's.
+    pub fn time_to_log(&self, bytes: usize) -> Duration {
+        let pace = if self.busy_ticks == 0 { self.bytes_per_second() } else { self.bytes_per_second };
+        Duration::from_secs_f64(bytes as f64 / pace.max(LEAST_BYTES_PER_SECOND))
+    }
+
+    fn bytes_per_second(&self) -> f64 {
         self.bytes_per_second.max(self.paced_ops_per_second * LEAST_BYTES_PER_OP).max(LEAST_BYTES_PER_SECOND)
     }
 
@@ -130,7 +136,8 @@ impl Admission {
         if fullness <= START {
             return Ok(());
         }
-        if log_bytes() * 2 * self.writers.count() < memory.own.bytes() && fullness < 1.0 {
+        // A light writer takes at most half of the room that is left, since its files may hang.
+        if log_bytes() * 2 * self.writers.count() < memory.own.bytes() && share(log_bytes()) < 1.0 - fullness {
             return Ok(());
         }
         self.slowed.seen.insert(disk);

@@ -47,8 +47,9 @@ const LATE_INTERVALS: f64 = 1.2;
 const SLACK: Duration = Duration::from_millis(2);
 /// However slow the array has been, an op delays the next by no more than this.
 const LONGEST_GAP: Duration = Duration::from_millis(500);
-/// A request that has taken this long no longer holds up the host's other disks.
-const HUNG: Duration = Duration::from_secs(1);
+/// A request that has taken this many times the usual latency no longer holds up the host's other disks.
+const HUNG_LATENCIES: f64 = 10.0;
+const HUNG_AT_THE_LATEST: Duration = Duration::from_secs(1);
 
 /// Whose request goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -164,7 +165,8 @@ impl Pacer {
     }
 
     pub fn forget_hung(&mut self, now: Time) {
-        self.in_flight.retain(|_, (_, sent_at)| now.since(*sent_at) < HUNG);
+        let hung_after = Duration::from_secs_f64(HUNG_LATENCIES * self.mean_seconds).min(HUNG_AT_THE_LATEST);
+        self.in_flight.retain(|_, (_, sent_at)| now.since(*sent_at) < hung_after);
     }
 
     fn has_request(&self) -> bool {

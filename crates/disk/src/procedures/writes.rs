@@ -5,6 +5,7 @@ use crate::interface::client::{ConnectionId, Reply, RequestId};
 use crate::interface::status::Throttled;
 use crate::state::connection::Connection;
 use crate::state::disk::{Disk, State};
+use crate::state::link::Link;
 use crate::state::log::Piece;
 use crate::state::owner::{Base, Owner};
 use crate::state::stream::Pending;
@@ -32,7 +33,7 @@ pub(crate) fn number(disk: &Disk, state: &mut State) {
         let waiting = connections.iter_mut().filter_map(|(id, it)| Some((it.writes.front()?.serial, *id, it)));
         let next = waiting.filter(|(serial, _, it)| *serial > passed_over && may_write(it)).min_by_key(|it| it.0);
         let Some((serial, id, connection)) = next else { break };
-        if let Err(why) = admit(disk, owner) {
+        if let Err(why) = admit(disk, owner, connection) {
             return throttle(disk, owner, why, was_throttled);
         }
         let pending = gather(disk, owner, id, connection);
@@ -62,12 +63,14 @@ fn may_write(connection: &Connection) -> bool {
     connection.is(Standing::Current)
 }
 
-fn admit(disk: &Disk, owner: &mut Owner) -> Result<(), Throttled> {
+fn admit(disk: &Disk, owner: &mut Owner, connection: &Connection) -> Result<(), Throttled> {
     let peers = owner.head.peers();
     if peers.len() < disk.config.replicas {
         return Err(Throttled::NoPeers);
     }
-    if !peers.iter().all(|peer| disk.link(*peer).has_credit()) {
+    let is_light = connection.writes.len() == 1 && owner.stream.is_idle();
+    let has_credit = if is_light { Link::has_overdraft } else { Link::has_credit };
+    if !peers.iter().all(|peer| has_credit(&disk.link(*peer))) {
         return Err(Throttled::PeerFull);
     }
     disk.admission.borrow_mut().admit(

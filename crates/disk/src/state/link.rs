@@ -10,6 +10,10 @@ const LEAST_BYTES_PER_SECOND: f64 = 50e6;
 /// How many blocks are remembered as sent, and for how long. A peer drops a block once it is logged.
 const REMEMBERED_BLOCKS: usize = 8192;
 const REMEMBERED_FOR: Duration = Duration::from_secs(2);
+/// A heavy writer's last piece may have taken 1 MiB of it.
+const GREATEST_OVERDRAFT_BYTES: u64 = 2 << 20;
+/// A peer has few owners, so together they take a small part of its room.
+const ROOM_PER_OVERDRAFT: u64 = 64;
 
 #[derive(Default)]
 pub(crate) struct Link {
@@ -22,6 +26,8 @@ pub(crate) struct Link {
     /// The bytes sent to it, and granted by it. Both only rise, so a lost or repeated message does no harm.
     spent: u64,
     credit: u64,
+    /// How far light writers may go beyond that.
+    overdraft: u64,
     /// In this tick and in the one before.
     sent_bytes: [usize; 2],
     /// Keys of fingerprints. A later one takes the slot of an earlier one.
@@ -50,6 +56,15 @@ impl Link {
 
     pub fn has_credit(&self) -> bool {
         self.spent < self.credit
+    }
+
+    /// Heavy writers use up each grant as it arrives, and a light one shouldn't have to wait for the next.
+    pub fn has_overdraft(&self) -> bool {
+        self.spent < self.credit.saturating_add(self.overdraft)
+    }
+
+    pub fn handle_room(&mut self, room_bytes: u64) {
+        self.overdraft = (room_bytes / ROOM_PER_OVERDRAFT).min(GREATEST_OVERDRAFT_BYTES);
     }
 
     pub fn spent(&self) -> u64 {
