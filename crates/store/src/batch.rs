@@ -199,7 +199,7 @@ impl Draft {
         if !planted!(NoReadBack) {
             read_back(files, before, position).await?;
             // An array that has gone back meanwhile may have lost any one of them (D2).
-            files.compare(file, &rest.iter().map(Write::sample).collect::<Vec<_>>()).await?;
+            files.compare(file, &Write::samples(rest).collect::<Vec<_>>()).await?;
         }
         if !matches!(self.header.body, Body::Batch(_)) && !planted!(CheckpointInOneFile) {
             write_apart(files, position, &Write::split(0, frame, settings.write_bytes)).await?;

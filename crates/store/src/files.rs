@@ -112,9 +112,9 @@ impl<I: Io> Files<'_, I> {
     /// A flush also succeeds on a file that was deleted, or that went back while it was written and so has a hole (D2).
     pub async fn compare(self, file: FileId, samples: &[Sample]) -> Result<()> {
         let compare = |sample: &Sample| {
-            let Sample { offset, hash } = *sample;
+            let Sample { offset, length, hash } = *sample;
             async move {
-                let found = self.read(file, offset..offset + BLOCK_BYTES as u64, Freshness::Current).await?;
+                let found = self.read(file, offset..offset + length, Freshness::Current).await?;
                 let is_there = blake3::hash(&found) == hash || planted!(WritesNotSampled);
                 if is_there { Ok(()) } else { Err(Error::Damaged(file.name())) }
             }
@@ -123,10 +123,11 @@ impl<I: Io> Files<'_, I> {
     }
 }
 
-/// The last block of a write.
+/// The last block of one write and the first of the next, so that one read shows both.
 #[derive(Clone, Copy)]
 pub(crate) struct Sample {
     offset: u64,
+    length: u64,
     hash: blake3::Hash,
 }
 
@@ -161,18 +162,21 @@ impl Write {
         writes
     }
 
-    pub fn sample(&self) -> Sample {
-        let (mut block, mut lacking) = ([0; BLOCK_BYTES], BLOCK_BYTES);
-        for part in self.payload.iter().rev().map(Payload::bytes) {
-            let taken = &part[part.len().saturating_sub(lacking)..];
-            block[lacking - taken.len()..lacking].copy_from_slice(taken);
-            lacking -= taken.len();
-            if lacking == 0 {
-                break;
+    /// They cover a block of each of these writes, which follow each other.
+    pub fn samples(writes: &[Write]) -> impl Iterator<Item = Sample> {
+        writes.chunks(2).map(|pair| {
+            let first_bytes: usize = pair[0].payload.iter().map(Payload::length).sum();
+            let (start, end) = (first_bytes - BLOCK_BYTES, first_bytes + (pair.len() - 1) * BLOCK_BYTES);
+            let (mut hasher, mut at) = (blake3::Hasher::new(), 0);
+            for part in pair.iter().flat_map(|write| &write.payload) {
+                let (from, to) = (start.max(at), end.min(at + part.length()));
+                if from < to {
+                    hasher.update(&part.bytes()[from - at..to - at]);
+                }
+                at += part.length();
             }
-        }
-        let length: usize = self.payload.iter().map(Payload::length).sum();
-        Sample { offset: self.offset + (length - BLOCK_BYTES) as u64, hash: blake3::hash(&block) }
+            Sample { offset: pair[0].offset + start as u64, length: (end - start) as u64, hash: hasher.finalize() }
+        })
     }
 }
 

@@ -88,7 +88,6 @@ pub(crate) struct NewFile<'a, I> {
     files: Files<'a, I>,
     write_bytes: u32,
     copies: Vec<FileId>,
-    /// One of each write.
     samples: Vec<Sample>,
     written: u64,
     length: u64,
@@ -118,7 +117,7 @@ impl<I: Io> NewFile<'_, I> {
         self.length = self.length.next_multiple_of(BLOCK_BYTES as u64);
         let writes = Write::split(self.written, std::mem::take(&mut self.buffer), self.write_bytes);
         self.written = self.length;
-        self.samples.extend(writes.iter().map(Write::sample));
+        self.samples.extend(Write::samples(&writes));
         // The last one waits for the others, so that a file which has its full length has no hole.
         let (others, last) = writes.split_at(writes.len().saturating_sub(1));
         for writes in [others, last] {

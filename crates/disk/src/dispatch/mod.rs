@@ -242,10 +242,12 @@ impl Disks {
         shared.io.wake_due_timers();
         loop {
             let touched = shared.agenda.borrow_mut().take_due(now);
-            // Those that come first get the room that there is.
-            let first = if touched.len() > 1 { shared.io.random() as usize % touched.len() } else { 0 };
-            let in_turn = touched.iter().skip(first).chain(touched.iter().take(first));
-            in_turn.filter_map(|id| self.table.get(*id)).for_each(requests::advance);
+            // The writes that have waited longest get the room that there is.
+            let mut disks: Vec<&Disk> = touched.iter().filter_map(|id| self.table.get(*id)).collect();
+            disks.sort_by_cached_key(|disk| {
+                disk.state().connections.values().filter_map(|it| Some(it.writes.front()?.serial)).min()
+            });
+            disks.into_iter().for_each(requests::advance);
             shared.pacer.borrow_mut().release(now);
             if !self.executor.run(shared.io.take_spawned()) && touched.is_empty() {
                 return;

@@ -151,6 +151,10 @@ impl blockpool_store::Io for Array<'_> {
                 }
                 Ok(FolderReply::Bytes(joined.into()))
             }
+            // A large batch has many such samples.
+            (FolderOp::ReadBack { bytes, .. }, Purpose::Logging) if bytes.end - bytes.start >= BLOCK_BYTES as u64 => {
+                self.paced(1, perform(op)).await
+            }
             (_, Purpose::Upkeep) => self.paced(1, perform(op)).await,
             (_, Purpose::GuestRead | Purpose::Takeover) if op.only_looks() => detour::folder(self.disk, op).await,
             _ => perform(op).await,

@@ -131,7 +131,9 @@ impl Plan {
             replicas,
             memory_bytes: dice.one_of(&[256 << 10, 1 << 20, 1 << 20, 4 << 20]),
             log_interval: Duration::from_millis(dice.one_of(&[100, 1000, 5000])),
-            disks: (0..dice.one_of(&[1, 1, 2, 3])).map(|_| disk(dice)).collect(),
+            disks: (0..dice.one_of(if scene == Scene::SharedMount { &[2, 5] } else { &[1, 1, 2, 3] }))
+                .map(|_| disk(dice))
+                .collect(),
             faults,
             fault_gap_millis: dice.one_of(&[500.0, 1500.0, 4000.0]),
             command_gap_millis: dice.one_of(&[300.0, 1500.0, 5000.0]),
