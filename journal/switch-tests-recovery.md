@@ -48,7 +48,7 @@ R35 refused an etcd that had gone back. That refusal is gone, so its tests now d
 | daemons_that_have_started_since_a_power_cut | P48 | ported | The disk is named |
 | a_copy_of_the_array_without_hard_links | P14 | ported | The reopen may succeed, but must remove nothing, and the restore must have the write |
 | a_file_that_two_manifests_describe | P50 | ported | Only an image's manifest needs a successor |
-| interruptions: a_clone_that_was_paused | P50 | ported | Its folder may be left, with a warning |
+| interruptions: a_clone_that_was_paused | P50 | ported | The clone is plain. A layered one is a second case |
 | a_delete_that_wakes_after_a_recovery | P50 | ported | The last head comes first now, so the disk stays deleted. Its manifest and volume must be there until the delete is repeated |
 | a_run_that_was_paused_after_its_last_check | P47 | ported | Held at the marker |
 | a_run_leaves_the_array_to_daemons_that_went_back_to_work, a_daemon_takes_no_client_until… | P47 | deleted | Daemons are no longer suspended. The test above covers their writes |

@@ -10,6 +10,9 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
+/// How the folder of each trial begins.
+const TRIAL: &str = ".trial-";
+
 const EXPORTED_BTRFS: &str = "its NFS server keeps it on Btrfs, which loses answered creates and renames in a power \
                               cut; export ext4 or XFS";
 const SHORT_NAMES: &str = "it doesn't take names of 255 bytes; use another file system";
@@ -26,11 +29,24 @@ pub(super) fn flaw_of(directory: &Directory) -> io::Result<Option<&'static str>>
     {
         return Ok(Some(EXPORTED_BTRFS));
     }
-    let [first, link, renamed] =
-        [(); 3].map(|()| directory.join(format!("{:_<255}", format!(".trial-{:016x}", rand::random::<u64>()))));
+    let trial = directory.join(format!("{TRIAL}{:016x}", rand::random::<u64>()));
+    fs::create_dir(&trial)?;
+    let [first, link, renamed] = [1, 2, 3].map(|number| trial.join(format!("{number:_<255}")));
     let flaw = try_names(&first, &link, &renamed);
-    [first, link, renamed].iter().for_each(|path| _ = fs::remove_file(path));
+    _ = fs::remove_dir_all(trial);
     flaw
+}
+
+/// Removes what killed processes have left. Each folder is renamed first, so a trial that still runs only gets an error.
+pub(super) fn remove_trials(directory: &Directory) -> io::Result<()> {
+    directory.refresh()?;
+    for entry in fs::read_dir(directory.path())?.collect::<io::Result<Vec<_>>>()? {
+        if entry.file_name().as_encoded_bytes().starts_with(TRIAL.as_bytes()) {
+            let aside = directory.join(format!("{TRIAL}{:016x}", rand::random::<u64>()));
+            _ = fs::rename(entry.path(), &aside).and_then(|()| fs::remove_dir_all(aside));
+        }
+    }
+    Ok(())
 }
 
 fn try_names(first: &Path, link: &Path, renamed: &Path) -> io::Result<Option<&'static str>> {

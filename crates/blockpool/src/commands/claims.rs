@@ -144,10 +144,9 @@ impl Claims<'_> {
         let write = async {
             let name = manifests::prepare_first(self.array, claimed.claim.volume).await?;
             self.ensure_held(claimed).await?;
-            // The etcd that has just answered may be that of a cluster which has ended (R27).
-            self.array.probe().await?;
             ensure!(manifests::write(self.array, name, &manifest).await?, "{name} exists already");
-            Ok(())
+            // `blockpool recover` may have listed the manifests meanwhile, and the old etcd may still answer (R27).
+            Ok(self.array.probe().await?)
         };
         self.or_undo(claimed, write).await?;
         self.publish(claimed, manifest).await

@@ -70,6 +70,8 @@ impl Operator {
 
     /// Whether the new head is known to have landed. A rename that has may be reported as failed.
     pub(super) async fn replace_head(&self, disk: DiskId, on_array: Option<&Head>, head: Head) -> Result<bool> {
+        // A command that was paused must not act on a head that it has read under a later cluster (R27).
+        self.array.probe().await?;
         if let Some(from) = on_array
             && let Err(error) = self.array.folder(FolderOp::SwapHead { disk, from: from.name(), to: head.name() }).await
         {

@@ -1,6 +1,7 @@
 //! The cluster at a glance.
 
 mod problems;
+mod unlisted;
 
 pub use problems::{Problem, Severity};
 
@@ -143,17 +144,22 @@ impl Totals {
 impl Operator {
     pub async fn status(&self) -> Result<Status> {
         let (replicas, names) = (self.agreed_replicas().await?, self.etcd.names().await?);
-        let (looked, silent) = tokio::join!(self.look_at(self.etcd.disks().await?), self.etcd.silent_endpoints());
+        let (looked, silent, unlisted) = tokio::join!(
+            self.look_at(self.etcd.disks().await?),
+            self.etcd.silent_endpoints(),
+            self.unlisted_manifests()
+        );
         let ((disks, survey), etcd) = (looked?, EtcdHealth { is_full: self.etcd.is_full().await?, silent });
         let mut hosts: Vec<HostRow> =
             survey.hosts.values().filter(|entry| !entry.retired).map(|entry| host_row(entry, &survey)).collect();
         hosts.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
         let advice = PowerOffAdvice { survey: &survey, disks: &disks };
-        let mut problems =
-            problems::find(replicas, &etcd, &hosts, &disks, &names, &survey, &advice);
+        let mut problems = problems::find(replicas, &etcd, &hosts, &disks, &names, &survey, &advice);
         if self.folder.is_some() {
             problems.splice(..0, problems::of_missing_digests(&disks, &names));
         }
+        problems.extend(unlisted);
+        problems.sort_by_key(|problem| std::cmp::Reverse(problem.severity));
         Ok(Status {
             health: problems.first().map_or(Severity::Ok, |worst| worst.severity),
             replicas,

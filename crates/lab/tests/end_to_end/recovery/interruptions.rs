@@ -67,10 +67,16 @@ fn a_run_that_was_killed_is_finished_even_if_etcd_is_lost_again() {
 
 #[test]
 fn a_clone_that_was_paused_across_a_recovery_harms_no_disk_of_the_new_cluster() {
+    // An adoption ends the plain clone's identity. The layered one is whole, and is found by the next recovery.
+    pause_a_clone("--plain", "images: 2, disks: 0.\nThe array");
+    pause_a_clone("--layered", "images: 2, disks: 1.\nWarning: vm: several had this name");
+}
+
+fn pause_a_clone(layout: &str, found_later: &str) {
     let Some(cluster) = on_mount() else { return };
     let image = random_bytes(1, MIB);
     cluster.import("golden", &image);
-    let held = Held::at(&cluster, "disk clone vm --from golden", "create .blockpool/bins/", 0);
+    let held = Held::at(&cluster, &format!("disk clone vm --from golden {layout}"), "create .blockpool/bins/", 0);
     assert!(!keys(&cluster, "/blockpool/names/vm").is_empty());
     held.run.signal(Signal::STOP);
     let mut clone = held.resume();
@@ -87,8 +93,7 @@ fn a_clone_that_was_paused_across_a_recovery_harms_no_disk_of_the_new_cluster() 
     assert_eq!(fs::read(cluster.volumes_dir().join("vm")).unwrap(), image);
     cluster.lose_etcd();
     let said = cluster.ok("recover");
-    let mut warnings = said.lines().filter(|line| line.starts_with("Warning"));
-    assert!(said.contains("images: 2, disks: 0.") && warnings.all(|it| it.contains("names the folder")), "{said}");
+    assert!(said.contains(found_later), "{said}");
 }
 
 #[test]

@@ -91,6 +91,8 @@ fn what_a_copy_has_forgotten_is_not_harmed_and_comes_back_with_a_recovery() {
     for command in ["image delete golden", "disk create plain --size 1MiB", "disk adopt plain"] {
         cluster.fails(command);
     }
+    let status = cluster.command(&["status"]).start().finish().stdout;
+    assert!(["etcd lacks it", "clone", "plain"].iter().all(|words| status.contains(words)), "{status}");
     assert!(cluster.ok("recover").contains("empty it and run this again"));
     cluster.lose_etcd();
     assert!(cluster.ok("recover").contains("images: 1, disks: 2."));
