@@ -30,8 +30,9 @@ Tests that are not listed are unchanged, apart from mechanical changes: `linked`
 | deleting: a_disk_that_waits_for_a_lost_log_is_deleted_without_being_reopened | P51 | ported | `--force` in the place of a detach, which a waiting disk can't have |
 | disk_names: the_name_of_a_disk_that_was_deleted_under_a_quiet_vm_… | P20 | ported | No tombstone is pruned |
 | identity: a_clone_that_is_destaged_while_the_mount_is_missing_…, …_to_a_folder_marked_by_mistake_… | P27 | ported | As a_clone_that_is_drained_…. The second waits for the disk's trouble, and not for a line of the log |
-| identity: a_block_map_that_went_to_another_mount_… | P27 | ported | As a_write_back_that_meets_another_mount_is_done_again, with a plain clone. Its volume lacks its name at first, or the write-back would be over too soon |
+| identity: a_block_map_that_went_to_another_mount_… | P27 | ported | As a_write_back_that_meets_another_mount_is_done_again, with a plain clone. Its volume lacks its name at first, or the write-back would be over too soon. **Weaker:** the disk's folder is carried back from the copy, since the disk otherwise waits if its head was renamed there (S7) |
 | identity: an_old_folder_overwrites_no_lun_… | P7 | ported | The LUN is out of reach while the backup is made. `recover` holds the disk back, and the ways out are `--folder-is-current` and `disk adopt --volume-only` |
+| identity: a_drain_and_a_release_say_that_a_volume_is_gone, and the two on version 0.1.0 | P27, P53 | ported | The messages have other words |
 | identity: no_host_keeps_a_volume_open_… | R19 | ported | The owner has the volume and its lock open |
 | formats: an_image_is_not_deleted_while_a_volume_…_is_out_of_sight | P15 | ported | The file is padded to whole sectors first |
 | identity: a_release_fails_if_the_name_has_come_to_mean_another_file | P23 | ported | The disk stays a disk, the refusal names its hidden file, and the release succeeds once that has the name again |
@@ -70,7 +71,7 @@ Tests that are not listed are unchanged, apart from mechanical changes: `linked`
 | image-delete-misses-left-out-image | P15 | kept | It was open, and passes |
 | cut-linked-clone-is-taken, linked-clone-on-used-lun | P6 | ported | They were open. As cut-clone-is-taken and clone-on-used-lun they pass, since a clone's volume is now whole. Such a copy that was made under 0.2.0 is still taken: the first is byte for byte a sound disk, and a guest can write the second |
 | adoption-skips-the-fence | P7, P39 | ported | The late write is a write-back. `recover` no longer speaks of fences |
-| failed-commands-take-effect | P50 | ported | A drain first gives the disk a home writer. Switching on may succeed without the fence |
+| failed-commands-take-effect | P50 | ported | A drain first gives the disk a home writer. `status` no longer estimates a drain, and must name the fence |
 | tcp-client-outlives-its-disk, unseen-client-outlives-its-disk | P20 | ported | Attachments outlive `recover`, so a power cut and a reopen follow it |
 | late-delete-on-full-array | R27 | ported | With an image. A disk has ended before its manifest is retired, so it can't be used again |
 | lost-manifest-loses-digest | P19 | ported | A clone's folder always has the digest, so no clone is refused for lack of one |

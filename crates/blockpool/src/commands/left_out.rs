@@ -4,14 +4,14 @@
 //! can be brought back, so no command may take from under it what it rests on (R33).
 
 use super::Operator;
-use super::folders::{Storage, open_closed};
+use super::folders::{Storage, open_closed, page_cache};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::manifests::{self, Manifest, ManifestName, Newest, Unreadable};
 use blockpool_array::{DISKS_FOLDER, identity_link};
 use blockpool_block::{BLOCK_BYTES, DiskId, Folder, FolderOp, FolderReply, Image, Volume, VolumeId};
 use blockpool_disk::{Head, Tenure};
 use blockpool_pool::index;
-use blockpool_store::{Description, Purpose};
+use blockpool_store::{Description, Purpose, find_end};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::fs::File;
@@ -117,11 +117,12 @@ impl Operator {
         }
     }
 
-    /// As it was when the disk last changed hands. None if it has no folder.
+    /// As its folder alone gives it (S10). None if it has no folder.
     async fn description_of(&self, left_out: &LeftOut) -> Result<Option<Description>> {
-        let Some(head) = left_out.head.clone() else { return Ok(None) };
-        let base = open_closed(&self.array, left_out.disk(), &Head { tenure: Tenure::Closed, ..head }).await?;
-        Ok(Some(base.description().clone()))
+        let Some(head) = &left_out.head else { return Ok(None) };
+        let (storage, cache) = (Storage::of(&self.array), page_cache());
+        let end = find_end(&storage, &cache, left_out.disk(), head.epoch, head.base, None).await?;
+        Ok(Some(end.view.description().clone()))
     }
 
     pub(super) async fn ensure_is_no_clone(&self, left_out: &LeftOut, image: &Image) -> Result<()> {

@@ -45,6 +45,8 @@ pub(super) struct Sessions {
 struct State {
     /// This daemon's, until all their sessions are marked as fenced. New sessions go to the last.
     writers: Vec<OwnWriter>,
+    /// Those that it has had before. Their marks may be on a mount that is gone.
+    fenced_writers: Vec<WriterId>,
     /// The thread that settles earlier writers ends when this is dropped.
     settling: Arc<()>,
     /// The volumes that each open session has written.
@@ -132,7 +134,9 @@ impl Sessions {
 
     /// None if the session is not one of this daemon's.
     pub fn fence_own(&self, session: SessionId) -> Option<Result<(), Error>> {
-        let (writer, _) = self.state().writer_of(session)?;
+        let Some((writer, _)) = self.state().writer_of(session) else {
+            return self.state().fenced_writers.contains(&WriterId::of(session).0).then_some(Ok(()));
+        };
         Some(block_on(writer.writes().give_up(&SystemClock, WriterId::of(session).1)).inspect(|()| {
             let mut state = self.state();
             state.written.retain(|(of, _)| *of != session);
@@ -197,7 +201,7 @@ impl Sessions {
 impl State {
     /// None if that takes a new writer, in which case the last one is told to finish.
     fn next_session(&mut self, generation: u64) -> Option<SessionId> {
-        self.writers.retain(|own| !own.writer.is_over());
+        self.fenced_writers.extend(self.writers.extract_if(.., |own| own.writer.is_over()).map(|own| own.writer.id()));
         let own = self.writers.last_mut()?;
         if own.generation != generation || own.next_session == ALL_SESSIONS || own.writer.writes().are_all_closed() {
             own.writer.finish();
