@@ -82,6 +82,20 @@ fn copies_that_share_a_domain_while_another_is_up_are_a_warning() {
 }
 
 #[test]
+fn a_guest_whose_write_hangs_is_critical_until_that_is_answered() {
+    let cluster = Cluster::start();
+    cluster.ok("disk create vm --size 1MiB");
+    cluster.ok("disk write-through vm on");
+    let mut guest = cluster.start_guest(0, "vm");
+    cluster.pause(Node::Array);
+    guest.start_write(0, &[1; 4096]);
+    wait_for_status(&cluster, 2, "[critical] vm: a guest on host-0 has waited");
+    cluster.resume(Node::Array);
+    assert_eq!(guest.reply().unwrap(), 0);
+    wait_for_status(&cluster, 0, "OK");
+}
+
+#[test]
 fn it_shows_hits_dirty_data_and_who_is_throttled() {
     let cluster = Cluster::with(|spec| spec.memory_bytes = 64 << 20);
     cluster.import("golden", &random_bytes(1, 4 * MIB));

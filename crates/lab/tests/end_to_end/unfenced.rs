@@ -214,7 +214,7 @@ fn a_disk_is_restored_from_a_snapshot_of_the_log_of_three_owners() {
 }
 
 #[test]
-fn a_host_without_the_array_takes_no_disk_from_the_dead_nor_from_the_living() {
+fn a_host_without_the_array_keeps_no_disk_from_the_dead_and_takes_none_from_the_living() {
     for fault in [MountFault::Hang, MountFault::Vanish, MountFault::Fail] {
         let Some(cluster) = on_mount(false) else { return };
         let mut disk = Disk::adopt(&cluster, "vm", 2 * MIB);
@@ -225,17 +225,19 @@ fn a_host_without_the_array_takes_no_disk_from_the_dead_nor_from_the_living() {
         let Node::Host(blind) = cluster.node(cluster.disk("vm")["peers"][0].as_str().unwrap()).unwrap() else {
             panic!()
         };
-        let epoch = cluster.disk("vm")["epoch"].as_u64().unwrap();
         cluster.break_mount(fault, Scope::mount(Node::Host(blind))).unwrap();
         wait_until("the host has noticed", || cluster.metrics(blind).sum("blockpool_array_trouble") > 0.0);
         disk.write(&mut guest, MIB, 8192);
         cluster.kill(OWNER).unwrap();
         let hopeless = cluster.begin_attach(blind, "vm");
 
-        wait_until("the disk is taken over", || cluster.disk("vm")["epoch"] != epoch);
-        let successor = cluster.node(cluster.disk("vm")["owner"].as_str().unwrap()).unwrap();
-        let Node::Host(successor) = successor else { panic!() };
-        assert_ne!(successor, blind, "with {fault:?}");
+        // It may take the disk over, to restore the copies. It must then leave it to a host that can log.
+        wait_until("the writes are logged", || {
+            let row = cluster.disk("vm");
+            row["unlogged_bytes"] == 0 && row["owner"] != format!("host-{blind}")
+        });
+        assert_same("the folder", &cluster.exported("vm"), &disk.content);
+        let successor = (1..4).find(|host| *host != blind).unwrap();
         let workload = Workload::start(cluster.start_guest(successor, "vm"), disk.content, 1);
         let epoch = cluster.disk("vm")["epoch"].clone();
         workload.goes_on();

@@ -25,7 +25,7 @@ scripts! {
     flush_misses_the_switch, [], Fixed;
     reopen_hangs_on_full_array, [Fuse], Open("exits with 124, and a drain with 124");
     host_without_session_takes_disk, [Fuse], Fixed;
-    guest_waits_on_host_without_session, [Fuse], Open("its write exits with 124");
+    guest_waits_on_host_without_session, [Fuse], Fixed;
     silenced_agent_means_off, [Fuse], Fixed;
     agent_with_arguments_reboots, [], Fixed;
     dead_writer_loses_old_writes, [], Fixed;
@@ -44,13 +44,13 @@ scripts! {
     held_write_shows_no_wait, [], Fixed;
     remount_hides_reboot, [Fuse, Root], Fixed;
     drained_disk_stays_dirty, [], Fixed;
-    drain_passes_attached_client, [], Open("left the disk dirty");
+    drain_passes_attached_client, [], Fixed;
     drain_blames_answering_host, [], Fixed;
     small_host_waits_for_fence, [Fuse], Fixed;
     idle_disk_needs_reopen, [], Open("had no VM: waiting");
     unused_disk_comes_to_need_a_reopen, [], Fixed;
     unused_disk_is_written_back_after_the_fence, [], Fixed;
-    last_hosts_flag_stops_disk, [Fuse], Open("all back: hung");
+    last_hosts_flag_stops_disk, [Fuse], Fixed;
     reopen_advises_removing_sound_file, [], Fixed;
     open_connection_needs_reopen, [], Open("waits for a reopen");
     held_back_lun_claims_a_loss, [], Fixed;
