@@ -23,7 +23,7 @@ scripts! {
     detach_passes_leaving_peer, [Namespaces], Fixed;
     stale_memory_is_restored, [], Fixed;
     flush_misses_the_switch, [], Fixed;
-    reopen_hangs_on_full_array, [Fuse], Open("exits with 124, and a drain with 124");
+    reopen_hangs_on_full_array, [Fuse], Fixed;
     host_without_session_takes_disk, [Fuse], Fixed;
     guest_waits_on_host_without_session, [Fuse], Fixed;
     silenced_agent_means_off, [Fuse], Fixed;
@@ -54,7 +54,7 @@ scripts! {
     reopen_advises_removing_sound_file, [], Fixed;
     open_connection_needs_reopen, [], Open("waits for a reopen");
     held_back_lun_claims_a_loss, [], Fixed;
-    lun_trim_stalls_writes, [LoopDevices], Open("a write has waited for");
+    lun_trim_stalls_writes, [LoopDevices], Fixed;
     blind_reopen_drops_posted_mark, [Fuse], Fixed;
     late_reopen_drops_paused_log, [], Fixed;
 }
