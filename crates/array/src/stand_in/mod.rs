@@ -130,6 +130,10 @@ impl StandIn {
         Ok(Vec::new())
     }
 
+    pub async fn is_marked_fenced(&self, _: SessionId) -> Result<bool, Error> {
+        Ok(false)
+    }
+
     pub async fn fence(&self, session: SessionId) -> Result<(), Error> {
         self.command(Command::Fence(session)).await.map(drop)
     }

@@ -75,8 +75,7 @@ pub fn images(rows: &[ImageRow], as_json: bool) {
 
 pub fn disks(rows: &[DiskRow], as_json: bool) {
     let header = [
-        "DISK", "SIZE", "IMAGE", "STATE", "OWNER", "PEERS", "EPOCH", "CLIENTS", "DIRTY", "OLDEST",
-        "ATTACHED", "NOTES",
+        "DISK", "SIZE", "IMAGE", "STATE", "OWNER", "PEERS", "EPOCH", "CLIENTS", "DIRTY", "OLDEST", "ATTACHED", "NOTES",
     ];
     if as_json {
         json(&rows)

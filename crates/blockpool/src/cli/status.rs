@@ -2,9 +2,9 @@
 
 use super::print::{self, bytes, seconds};
 use crate::commands::{HostRow, HostState, Operator, Severity, Status, Totals};
-use blockpool_config::Config;
 use anyhow::Result;
 use blockpool_cluster::etcd::EtcdError;
+use blockpool_config::Config;
 use std::io::IsTerminal;
 use std::process::ExitCode;
 use std::time::Duration;

@@ -1,6 +1,5 @@
 //! Commands about one host.
 
-use super::list::unfenced_sessions;
 use super::waits::patience;
 use super::{Operator, notice, some_of};
 use anyhow::{Context, Result, anyhow, ensure};
@@ -113,7 +112,11 @@ impl Operator {
     async fn wait_until_ended(&self, entry: &HostEntry, daemon: Incarnation) -> Result<()> {
         let deadline = Instant::now() + ENDED_WITHIN;
         while self.running(entry).await?.contains(&daemon) {
-            ensure!(Instant::now() < deadline, "{} has left, but its daemon doesn't end; it is safe to kill", entry.name);
+            ensure!(
+                Instant::now() < deadline,
+                "{} has left, but its daemon doesn't end; it is safe to kill",
+                entry.name
+            );
             sleep(POLL).await;
         }
         Ok(())
@@ -126,8 +129,7 @@ impl Operator {
         ensure!(self.etcd.retire(&entry).await?, "{name} has just started again; evacuate it first");
         // If this fails, `blockpool recover` will only name one host too many.
         _ = timeout(ANSWER_WITHIN, self.notices.sign_out(name)).await;
-        let awaited = unfenced_sessions(&self.contacts.survey().await?).into_iter().map(|session| self.holder_of(session));
-        if join_all(awaited).await.contains(&Some(name.into())) {
+        if self.list_disks().await?.iter().flat_map(|disk| &disk.unfenced).any(|host| host == name) {
             notice(&format!(
                 "{name} is still not fenced, and disks wait for that; if it is off, run `blockpool fence {name} --powered-off`"
             ));

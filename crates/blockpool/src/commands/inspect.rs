@@ -34,7 +34,8 @@ impl Operator {
     /// As a reader would get it, which needs no drain and so no room on the array.
     pub(super) async fn first_block(&self, disk: &DiskRecord) -> Result<Vec<u8>> {
         // This waits out a failover, and fails with the reason if the disk can't be read.
-        let head = if let Outcome::Found(head, _) = self.command(disk, Command::LookUp).await?? { Some(head) } else { None };
+        let head =
+            if let Outcome::Found(head, _) = self.command(disk, Command::LookUp).await?? { Some(head) } else { None };
         let members = self.contacts.members().await?;
         let host = choose_host(disk.id, head.as_ref(), &members, 0).context("no host is running")?;
         let read = async {

@@ -28,7 +28,11 @@ impl PowerOffAdvice<'_> {
 
     /// The next step for disks whose write-back waits until this host can't write any more. None if it is unknown.
     pub fn to_fence(&self, name: &str, session: SessionId) -> Option<String> {
-        self.survey.hosts.values().find(|entry| entry.name == name).map(|entry| self.to_fence_known(entry.id, name, session))
+        self.survey
+            .hosts
+            .values()
+            .find(|entry| entry.name == name)
+            .map(|entry| self.to_fence_known(entry.id, name, session))
     }
 
     fn to_fence_known(&self, host: Incarnation, name: &str, session: SessionId) -> String {

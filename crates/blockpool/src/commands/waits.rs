@@ -33,7 +33,9 @@ pub(super) fn stops_disk(trouble: &Trouble) -> bool {
 /// For how long a command lets it last before it gives up. None if it passes by itself.
 pub(super) fn patience(trouble: &Trouble) -> Option<Duration> {
     match trouble {
-        Trouble::NoHolder(_) | Trouble::NoFolder | Trouble::Damaged(_) | Trouble::WentBack { .. } => Some(REJOINED_WITHIN),
+        Trouble::NoHolder(_) | Trouble::NoFolder | Trouble::Damaged(_) | Trouble::WentBack { .. } => {
+            Some(REJOINED_WITHIN)
+        }
         Trouble::Unfenced(_) => Some(FENCED_WITHIN),
         Trouble::NoEtcd | Trouble::Array(_) | Trouble::Full => Some(MENDED_WITHIN),
         Trouble::Rescuing | Trouble::PeerFailed | Trouble::Contended | Trouble::Leaving => None,
@@ -70,7 +72,9 @@ impl Wait {
         let hosts = if self.hosts.is_empty() { "an earlier owner".into() } else { some_of(&self.hosts) };
         match &self.trouble {
             Trouble::NoHolder(_) => format!("waiting for the log in the memory of {hosts}"),
-            Trouble::Unfenced(_) => format!("served, but waiting for {hosts} to be fenced before its volume is written"),
+            Trouble::Unfenced(_) => {
+                format!("served, but waiting for {hosts} to be fenced before its volume is written")
+            }
             trouble => format!("waiting because {trouble}"),
         }
     }
@@ -98,7 +102,8 @@ impl Wait {
             Trouble::Array(_) => "check the array, and the paths to it; leave the daemons running".into(),
             Trouble::NoEtcd => "check that its host reaches etcd, and that etcd isn't full".into(),
             Trouble::Rescuing | Trouble::PeerFailed | Trouble::Contended | Trouble::Leaving => {
-                "none, if this is over within seconds; otherwise start more hosts, and check the links between them".into()
+                "none, if this is over within seconds; otherwise start more hosts, and check the links between them"
+                    .into()
             }
         }
     }

@@ -12,7 +12,10 @@ impl Operator {
     pub(super) async fn without_host(&self, disk: &DiskRecord, command: &Command) -> Result<Option<Head>> {
         use AttachmentChange::{Detach, HandoverFrom, HandoverTo, Retire};
         let change = match *command {
-            Command::ChangeAttachments { change: it @ (Detach(_) | Retire(_) | HandoverFrom(_) | HandoverTo(_)), .. } => Some(it),
+            Command::ChangeAttachments {
+                change: it @ (Detach(_) | Retire(_) | HandoverFrom(_) | HandoverTo(_)),
+                ..
+            } => Some(it),
             Command::Drain => None,
             _ => return Ok(None),
         };
@@ -29,7 +32,9 @@ impl Operator {
         let mut next = match head.tenure {
             Tenure::Deleted => return Ok(None),
             Tenure::Closed => Head { attachments, ..head.clone() },
-            Tenure::Open { .. } => match blockpool_store::find_rescue(&Storage::of(&self.array), disk.id, head.epoch).await? {
+            Tenure::Open { .. } => match blockpool_store::find_rescue(&Storage::of(&self.array), disk.id, head.epoch)
+                .await?
+            {
                 Some(base) => Head { attachments, base, tenure: Tenure::Closed, needs_upkeep: true, ..head.clone() },
                 None => return Ok(None),
             },
@@ -43,7 +48,9 @@ impl Operator {
                 return Ok(None);
             }
         }
-        let is_done = change.is_some() || open_closed(&self.array, disk.id, &next).await?.is_written_back() || disk.home.is_none();
+        let is_done = change.is_some()
+            || open_closed(&self.array, disk.id, &next).await?.is_written_back()
+            || disk.home.is_none();
         Ok(is_done.then_some(next))
     }
 }

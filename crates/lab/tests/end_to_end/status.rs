@@ -69,7 +69,8 @@ fn copies_that_share_a_domain_while_another_is_up_are_a_warning() {
     if !Ability::Namespaces.is_here_or_skip() {
         return;
     }
-    let cluster = Cluster::with(|it| (it.hosts, it.replicas, it.failure_domains, it.namespaces) = (5, 2, Some(3), true));
+    let cluster =
+        Cluster::with(|it| (it.hosts, it.replicas, it.failure_domains, it.namespaces) = (5, 2, Some(3), true));
     cluster.ok("disk create vm --size 1MiB");
     // Host 2 is alone in its domain, and stays a member.
     cluster.cut(&[Node::Host(0)], &[Node::Host(2)]).unwrap();

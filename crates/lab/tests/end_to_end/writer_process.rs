@@ -261,7 +261,10 @@ fn the_operator_is_led_from_a_killed_writer_to_a_reboot_that_loses_nothing() {
     // A failed request is remembered for 10 s.
     sleep(Duration::from_secs(11));
     let status = cluster.command(&["status"]).start().finish().stdout;
-    assert!(status.contains("[critical] stuck: its volume can't be written") && status.contains("evacuate HOST"), "{status}");
+    assert!(
+        status.contains("[critical] stuck: its volume can't be written") && status.contains("evacuate HOST"),
+        "{status}"
+    );
     assert_eq!(cluster.metrics(0).sum("blockpool_volumes_in_trouble"), 1.0);
     let advice = cluster.ok("evacuate host-0 --disconnect");
     assert!(advice.contains("a write to stuck may") && advice.contains("reboot it now"), "{advice}");

@@ -165,6 +165,11 @@ impl Sessions {
         Ok(holders.into_iter().map(|holder| (holder.host, holder.writer.session(ALL_SESSIONS - 1))).collect())
     }
 
+    pub fn is_marked_fenced(&self, directory: &Directory, session: SessionId) -> io::Result<bool> {
+        let (writer, number) = WriterId::of(session);
+        Ok(block_on(self.root_of(directory)?.marks(writer).get(Counter::Fenced)).is_ok_and(|fenced| fenced > number))
+    }
+
     pub fn mark_fenced(&self, directory: &Directory, session: SessionId) -> io::Result<()> {
         let (writer, number) = WriterId::of(session);
         block_on(fencing::report_off(&self.root_of(directory)?.marks(writer), number))
