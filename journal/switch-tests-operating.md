@@ -49,6 +49,6 @@ New: four in `status.rs` (`forget` after `evacuate`, a dead member of etcd, a sh
 | `full-etcd-shows-ok` | P52 | kept | Two commands must now also say that etcd is full |
 | `reopen-hangs-on-full-array`, `guest-waits-on-host-without-session`, `drain-passes-attached-client`, `lun-trim-stalls-writes` | P28, P36 | kept | They pass, and are marked as fixed |
 | `last-hosts-flag-stops-disk` | P38 | ported | It passes. A host that is alone now rescues the log before it takes over, so the script waits for that trouble |
-| `idle-disk-needs-reopen`, `open-connection-needs-reopen` | P43 | kept | Still open |
+| `idle-disk-needs-reopen`, `open-connection-needs-reopen` | P43 | kept | They pass, and are marked as fixed |
 
 New: `hanging-guest-shows-a-warning` and `filling-array-shows-ok`.

@@ -47,12 +47,12 @@ scripts! {
     drain_passes_attached_client, [], Fixed;
     drain_blames_answering_host, [], Fixed;
     small_host_waits_for_fence, [Fuse], Fixed;
-    idle_disk_needs_reopen, [], Open("had no VM: waiting");
+    idle_disk_needs_reopen, [], Fixed;
     unused_disk_comes_to_need_a_reopen, [], Fixed;
     unused_disk_is_written_back_after_the_fence, [], Fixed;
     last_hosts_flag_stops_disk, [Fuse], Fixed;
     reopen_advises_removing_sound_file, [], Fixed;
-    open_connection_needs_reopen, [], Open("waits for a reopen");
+    open_connection_needs_reopen, [], Fixed;
     held_back_lun_claims_a_loss, [], Fixed;
     lun_trim_stalls_writes, [LoopDevices], Fixed;
     blind_reopen_drops_posted_mark, [Fuse], Fixed;
