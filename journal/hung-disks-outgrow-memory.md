@@ -1,4 +1,4 @@
-# One forwarded read for each of many hung disks takes their owner past its memory (open)
+# One forwarded read for each of many hung disks takes their owner past its memory
 
 **How it showed.** The redo logs of 80 disks of one host hung, and a client on a large host gave up one read of 1 MiB of each. The owner, a daemon of 32 MiB, peaked at 114 in two runs of two, where P55 allows 96. With nothing hung it peaked
 at 63. With 160 disks it peaked at 205. No data is wrong. Found by a tester of [the fix that brought it in](hung-disks-stop-forwarded-reads.md).
@@ -12,3 +12,5 @@ So it takes more hung disks than the host has MiB of cache.
 would need eight times as many disks, and a forwarded read can't be answered in pieces today.
 
 **Test.** `known_issues/hung-disks-outgrow-memory`.
+
+**Closed** with the redo log. The script [passes on the new store](switch-tests-clients.md).
