@@ -75,6 +75,15 @@ struct About {
     cells: usize,
 }
 
+fn buffer_bytes(memory_bytes: usize) -> usize {
+    (memory_bytes / 32).clamp(2 << 20, 128 << 20)
+}
+
+/// What clients leave of `host.memory`. A small read that waits for the array takes more for its tasks than for its data.
+pub fn block_bytes(memory_bytes: usize) -> usize {
+    memory_bytes - buffer_bytes(memory_bytes) - (memory_bytes / 16).min(128 << 20)
+}
+
 impl Driver {
     /// Its own buffers and the array's threads come out of `config.memory_bytes`.
     pub fn new(
@@ -87,10 +96,8 @@ impl Driver {
         poller.add(&mailbox, MAILBOX_TOKEN)?;
         poller.add(&alarm, ALARM_TOKEN)?;
         let (id, memory_bytes) = (config.me, config.memory_bytes);
-        let buffer_bytes = (memory_bytes / 32).clamp(2 << 20, 128 << 20);
-        // A small read that waits for the array takes more for its tasks than for its data.
-        let task_bytes = (memory_bytes / 16).min(128 << 20);
-        let store_bytes = memory_bytes - buffer_bytes - task_bytes - background.array.memory_of_threads();
+        let buffer_bytes = buffer_bytes(memory_bytes);
+        let store_bytes = block_bytes(memory_bytes) - background.array.memory_of_threads();
         Ok(Driver {
             host: Host::new(blockpool_host::Config { memory_bytes: store_bytes, ..config }, now),
             clients: Clients::new(poller.clone(), FIRST_CLIENT_TOKEN.., buffer_bytes),

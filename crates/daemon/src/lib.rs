@@ -51,7 +51,7 @@ use tracing_subscriber::prelude::*;
 /// Runs until the host has left the cluster.
 pub fn run(config: &Config, host: &HostConfig) -> anyhow::Result<()> {
     machine_memory::check(host.memory).inspect_err(|_| process::end_soon())?;
-    let heap = heap::Heap::prepare(usize::try_from(host.memory)?)?;
+    let heap = heap::Heap::prepare(driver::block_bytes(usize::try_from(host.memory)?))?;
     let _last_lines = start_logging()?;
     process::end_soon_after_fatal_panics();
     serve(config, host, heap).inspect_err(|_| process::end_soon())
