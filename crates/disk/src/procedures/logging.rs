@@ -313,6 +313,17 @@ async fn run_job(disk: Disk, epoch: Epoch, job: Job) {
             };
             race(work, disk.until(|state| is_home_awaited(state).then_some(None))).await
         }
+        // A drain needn't wait for a pass that much has been written over since. One pass for all merges the two.
+        Chore::WriteBack if !is_home_awaited(&disk.state()) => {
+            let pieces = |state: &mut State| {
+                let marks = state.owner_of(epoch)?.marks.as_ref()?;
+                Some(marks.newest().through - marks.written_back.unwrap_or(0))
+            };
+            let in_pass = pieces(&mut disk.state()).unwrap_or(0);
+            let is_outdated = |state: &mut State| is_home_awaited(state) && pieces(state) > Some(in_pass + in_pass / 2);
+            let work = async { Some(job.run(&Array::with_session(&disk, session)).await) };
+            race(work, disk.until(|state| is_outdated(state).then_some(None))).await
+        }
         _ => Some(job.run(&Array::with_session(&disk, session)).await),
     };
     let upkeep = match result {

@@ -19,6 +19,9 @@ use std::sync::Arc;
 /// After its flush a write-back is sampled at its first block, and at its last few groups' last ones.
 const SAMPLES: usize = 4;
 
+/// Each takes memory while it waits for its turn.
+const OPS_AT_ONCE: usize = 512;
+
 /// One job fingerprints this many groups of blocks, which is 1 GiB. Other upkeep can run between two such jobs.
 const GROUPS_TO_FINGERPRINT: u64 = 16;
 
@@ -175,9 +178,9 @@ impl<I: Io> Pass<'_, I> {
         self.has_written |= !ops.is_empty();
         // The last write lands last, so its sample stands for the whole group from then on.
         let last = ops.split_off(ops.iter().rposition(|op| matches!(op, HomeOp::Write(..))).unwrap_or(0));
-        for ops in [ops, last] {
+        for ops in ops.chunks(OPS_AT_ONCE).chain(last.chunks(OPS_AT_ONCE)) {
             let results =
-                side_by_side(ops.into_iter().map(|op| self.files.io.home(self.volume, op, self.files.purpose)));
+                side_by_side(ops.iter().cloned().map(|op| self.files.io.home(self.volume, op, self.files.purpose)));
             results.await.into_iter().try_for_each(|result| result.map(drop))?;
         }
         compare(self.files, self.volume, &[before.as_slice(), &written].concat()).await?;

@@ -166,8 +166,7 @@ pub fn disks_are_deleted_and_their_neighbours_spared(guide: &Procedure) {
 
     site.run(delete);
     assert_nothing_lost(&site, "array", [neighbour]);
-    let left = site.sh(ANY, "cd /srv/blockpool; find . -name '*vm[123]*'; ls -d _blockpool-disks/*");
-    assert_eq!(left.trim(), site.disk("vm1.data")["folder"]);
+    assert_eq!(site.sh(ANY, "cd /srv/blockpool; find . -name '*vm[123]*'; ls _blockpool-disks"), "./vm1.data\n");
 }
 
 pub fn files_are_adopted_backed_up_and_released(guide: &Procedure) {
