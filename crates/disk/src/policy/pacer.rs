@@ -15,8 +15,8 @@ use futures::channel::oneshot;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// A longer request queues behind itself at a slow array. That would pass for other hosts' load, and hold up their reads.
-pub(crate) const LONGEST_REQUEST_BYTES: u32 = 256 << 10;
+/// A longer write queues behind itself at a slow array. That would pass for other hosts' load, and hold up their reads.
+pub(crate) const LONGEST_WRITE_BYTES: u32 = 256 << 10;
 const GREATEST_WINDOW: f64 = 128.0;
 /// A host's target for the delay if each of its writers gets one op a second. At 100 ops it is a tenth of this.
 const QUEUE_SECONDS: f64 = 0.008;

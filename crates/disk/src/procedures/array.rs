@@ -1,7 +1,7 @@
 //! The array as the store sees it: paced, and with home volumes written only through the head's session (S13).
 
 use super::detour;
-use crate::policy::pacer::{LONGEST_REQUEST_BYTES, Priority};
+use crate::policy::pacer::Priority;
 use crate::runtime::io::Backoff;
 use crate::runtime::signal::Finally;
 use crate::state::disk::Disk;
@@ -79,6 +79,7 @@ impl<'a> Array<'a> {
                 Priority::Since(disk.io.now().earlier_by(disk.config.log_interval).unwrap_or_default())
             }
             _ if disk.state().waiters > 0 || disk.is_leaving() => Priority::Awaited,
+            None if self.session.is_some() => Priority::Since(disk.io.now() + disk.config.log_interval),
             own => own.unwrap_or(Priority::Since(disk.io.now())),
         };
         let ticket = disk.io.serial();
@@ -138,14 +139,13 @@ impl blockpool_store::Io for Array<'_> {
                 self.paced_write(payload.iter().map(Payload::length).sum(), perform(op)).await
             }
             (FolderOp::Read { folder, file, bytes }, Purpose::Upkeep) => {
-                let parts = paced_parts(bytes.clone(), 1).map(|(ops, bytes)| {
-                    self.paced(ops, perform(FolderOp::Read { folder: *folder, file: file.clone(), bytes }))
-                });
+                let parts = paced_parts(bytes.clone(), 1)
+                    .map(|bytes| self.paced(1, perform(FolderOp::Read { folder: *folder, file: file.clone(), bytes })));
                 let mut joined = Vec::new();
                 for part in join_all(parts).await {
                     let Ok(FolderReply::Bytes(bytes)) = part else { return part };
                     joined.extend_from_slice(&bytes);
-                    if bytes.len() < LONGEST_REQUEST_BYTES as usize {
+                    if bytes.len() < OP_BYTES {
                         break;
                     }
                 }
@@ -177,7 +177,7 @@ impl blockpool_store::Io for Array<'_> {
                 let replies = match purpose {
                     Purpose::Upkeep => {
                         let read = |range| self.disk.io.array(ArrayOp::Read { volume: volume.clone(), range });
-                        join_all(paced_parts(range, BLOCK_BYTES).map(|(ops, range)| self.paced(ops, read(range)))).await
+                        join_all(paced_parts(range, BLOCK_BYTES).map(|range| self.paced(1, read(range)))).await
                     }
                     _ => vec![detour::read_home(self.disk, volume, range).await],
                 };
@@ -227,11 +227,10 @@ impl blockpool_store::Io for Patient<'_> {
     }
 }
 
-/// Cuts a range into requests, each with its ops.
-fn paced_parts(range: Range<u64>, unit_bytes: usize) -> impl Iterator<Item = (usize, Range<u64>)> {
-    let longest = LONGEST_REQUEST_BYTES as usize / unit_bytes;
-    let parts = range.clone().step_by(longest).map(move |start| start..range.end.min(start + longest as u64));
-    parts.map(move |part| (ops_for((part.end - part.start) as usize * unit_bytes), part))
+/// Cuts a range into requests of one op.
+fn paced_parts(range: Range<u64>, unit_bytes: usize) -> impl Iterator<Item = Range<u64>> {
+    let longest = OP_BYTES / unit_bytes;
+    range.clone().step_by(longest).map(move |start| start..range.end.min(start + longest as u64))
 }
 
 fn ops_for(bytes: usize) -> usize {

@@ -5,7 +5,7 @@ use super::link::Link;
 use crate::interface::config::Config;
 use crate::policy::admission::Admission;
 use crate::policy::memory::Memory;
-use crate::policy::pacer::{LONGEST_REQUEST_BYTES, Pacer};
+use crate::policy::pacer::{LONGEST_WRITE_BYTES, Pacer};
 use crate::policy::peers::Peers;
 use crate::runtime::io::Io;
 use crate::runtime::signal::{Finally, Signal};
@@ -79,7 +79,7 @@ impl Agenda {
 
 impl Shared {
     pub fn new(mut config: Config, store: Store, now: Time) -> Shared {
-        config.store.write_bytes = config.store.write_bytes.min(LONGEST_REQUEST_BYTES);
+        config.store.write_bytes = config.store.write_bytes.min(LONGEST_WRITE_BYTES);
         let memory = Memory::new(store, config.replicas);
         Shared {
             io: Io::new(config.me, now, config.seed),

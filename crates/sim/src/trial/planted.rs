@@ -54,7 +54,6 @@ fn of_other(bug: block::Bug) -> (Scene, &'static [Verdict]) {
         ClosedSessionWrites | MarkWhileWriting | OwnFenceDoesNotWait | SilenceIsFence => (SharedMount, &[BrokenFence]),
         OldAnswerCounts | UnansweredWriteIsOver | ListedWriteIsOver | RestartIsReboot => (SharedMount, &[BrokenFence]),
         VolumeKnownByName | BareMountIsArray => (Chaos, &[NeverHad]),
-        _ => (Chaos, &[]),
     }
 }
 

@@ -3,7 +3,7 @@
 use super::world::World;
 use crate::trial::model::plan::Fault;
 use crate::trial::model::verdict::Checked;
-use blockpool_block::{FolderOp, Incarnation, Time};
+use blockpool_block::{ArrayOp, FolderOp, Incarnation, SessionId, Time};
 use blockpool_disk::Head;
 use blockpool_host::Input;
 
@@ -30,7 +30,12 @@ impl World {
     }
 
     /// Strikes a host whose write to a shared mount hangs, and may move a disk away from it.
-    pub fn ambush_write(&mut self, host: Incarnation, arrival: Time) {
+    pub fn ambush_write(&mut self, host: Incarnation, session: SessionId, arrival: Time) {
+        // Any host may fence a session at any time. No request of its own has the tag 0.
+        let asker = self.any_host();
+        if arrival.since(self.now).as_secs() > 0 && self.dice.percent(50) {
+            self.ask_volume(self.nodes[asker].id, 0, ArrayOp::Fence { session });
+        }
         if arrival.since(self.now).as_secs() > 0
             && self.dice.percent(20)
             && let Some(fault) = self.dice.any(self.plan.faults.clone())

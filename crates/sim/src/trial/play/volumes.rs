@@ -20,8 +20,8 @@ impl World {
         if matches!(op, ArrayOp::Read { .. }) && !planted!(BareMountIsArray) {
             arrival = arrival.max(self.nodes[host.host.0 as usize].unmounted_until);
         }
-        if request.is_some() {
-            self.ambush_write(host, arrival);
+        if let (Some(_), ArrayOp::Write { session, .. }) = (&request, &op) {
+            self.ambush_write(host, *session, arrival);
         }
         self.at(arrival, move |world| world.reach_volume(host, tag, op, request));
     }
