@@ -7,7 +7,7 @@ use crate::site::array::Limits;
 use crate::site::hardware::Hardware;
 use crate::site::volumes::Role;
 use crate::site::{Notice, Setup, Site, blocks, machine_of};
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, DiskId, Image, ImageId, Incarnation, Random, mix};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, DiskId, Image, ImageId, Incarnation, Random, Volume, mix};
 use blockpool_disk::{ConnectionId, Head, Reply, Request, RequestId};
 use blockpool_host::Input;
 use blockpool_store::Description;
@@ -129,10 +129,9 @@ impl Fleet {
         let import = |image: u64| {
             let content = Box::new(move |addr| image_block(image, addr));
             let role = Role::Image(blockpool_workload::content::Image::new(0, image as u32));
-            Image::new(
-                ImageId(image),
-                self.site.volumes.create(&format!("image-{image}"), IMAGE_BYTES, role, Some(content)),
-            )
+            let volume = self.site.volumes.create(&format!("image-{image}"), IMAGE_BYTES, role, Some(content));
+            self.site.volumes.add(&Volume::boot_trace(volume.id), Role::Trace, None);
+            Image::new(ImageId(image), volume)
         };
         let images: Vec<Image> = (0..IMAGES).map(import).collect();
         for (number, image) in (0..self.desktops.len() as u64).zip(images.into_iter().cycle()) {
