@@ -27,7 +27,14 @@ Heads and rescue files now say all that on the array. What is left is to give et
 Members used to sign each other in on the array, and that looked needless once silent hosts stopped blocking. An old test showed the case: a peer whose own mount refuses writes
 holds the only copy, and has no notice. Without its address a reopen gives that copy up. So it stays.
 
+## What the old tests found
+
+- A delete that was paused across a recovery gave the new cluster's disk its last head, and a paused clone reported success. Both now read the marker.
+- A reopen failed if the power was cut between a rename and its witness.
+
 ## What got weaker
 
 Hosts and commands no longer leave a notice of each change in etcd. So an etcd that goes back under its own cluster id is noticed only by a process that has seen a later revision.
-It can't cost data, and `recovery/old_etcd.rs` tests that in the place of the refusal. It lacks names until the operator recovers.
+It can't cost data, and `recovery/old_etcd.rs` tests that in the place of the refusal. It lacks names until the operator recovers, and `status` lists them.
+
+A saved log had each page twice. A rescue file has its blocks once, so a bad bit there makes that block unreadable.

@@ -34,6 +34,7 @@ R35 refused an etcd that had gone back. That refusal is gone, so its tests now d
 | recover-advises-removing-sound-file | P14 | ported | Any advice to remove a file fails it |
 | withdrawn-stop-hides-marker | P50 | ported | No stop is withdrawn. The run is paused after its claim |
 | take-over-ends-daemons-with-writes, take-over-drops-saved-writes | P14 | ported | The disk is restored by its identity, and read |
+| failed-volume-flush-waits-for-etcd | P44 | kept, **open again** | A failed flush now ends the session, and naming another needs etcd |
 | recover-stuck-on-full-array | P28 | kept, open | Its mount frees no room when a file is removed |
 
 ## `end_to_end/recovery/`
@@ -71,4 +72,5 @@ R35 refused an etcd that had gone back. That refusal is gone, so its tests now d
 | a_saved_log_is_given_up_only…, a_parting_log_is_given_up_only… | P32 | ported | The two cases of a_rescue_file_is_given_up_only… |
 | a_restore_applies_the_saved_log…, …a_parting_log… | P24 | ported | The two cases of a_restore_applies_the_rescue_file… |
 | a_bad_bit_in_a_disks_saved_log | P30 | ported | Only for the header. Blocks are stored once, and a bad one fails its reads (D1) |
+| a_host_that_a_move_has_fenced…, a_write_that_is_stuck…, and a_container_that_starts_again… in `mounts.rs` | P39 | ported | The write that hangs is of the first write-back, since a later one hangs at a read |
 | guide/recovery.rs (four) | P47 | ported | They follow the new page. Running VMs must go on |

@@ -40,8 +40,7 @@ fn a_container_that_starts_again_with_a_new_boot_id_has_not_rebooted() {
     let (container, old, new) = (start_after(&cluster, CONTAINER), random_bytes(1, MIB), random_bytes(2, MIB));
     cluster.ok("disk create vm --size 1MiB");
     let mut guest = cluster.start_guest(0, "vm");
-    guest.write(0, &new);
-    cluster.ok("drain vm");
+    // Only in a first write-back does no read of a sample hang before the write.
     cluster.break_mount(MountFault::LateWrites, Scope { volume: Some("vm".into()), ..Scope::mount(HOST) }).unwrap();
     guest.write(0, &old);
     let drain = cluster.command(&["drain", "vm"]).start();

@@ -83,7 +83,9 @@ fn recover_and_check(cluster: &Cluster) {
 #[test]
 fn a_host_that_a_move_has_fenced_loses_no_write_of_its_other_disks() {
     let Some(cluster) = on_mount() else { return };
-    let (mut mover, mut stayer) = (drained_disk(&cluster, "mover"), drained_disk(&cluster, "vm"));
+    // Only in a first write-back does no read of a sample hang before the write.
+    cluster.ok("disk create mover --size 1MiB");
+    let (mut mover, mut stayer) = (cluster.start_guest(0, "mover"), drained_disk(&cluster, "vm"));
     let scope = Scope { mount: Some("host-0".into()), volume: Some("mover".into()) };
     cluster.break_mount(MountFault::Hang, scope).unwrap();
     mover.write(0, &[2; 4096]);
