@@ -65,8 +65,6 @@ pub struct Guest {
     progress: Arc<Progress>,
     thread: JoinHandle<io::Result<()>>,
     qemu: Background,
-    /// QEMU's, as its host sees it.
-    pid: String,
 }
 
 impl Guest {
@@ -85,14 +83,13 @@ impl Guest {
         let (mut qemu, socket) = (site.start(host, &script), site.path(&format!("{host}/run/guests/{disk}")));
         wait_for_file(&mut qemu, &socket.with_added_extension("pid"));
         let client = Client::connect(&socket, "");
-        let pid = std::fs::read_to_string(socket.with_added_extension("pid")).unwrap();
         std::fs::remove_file(socket.with_added_extension("pid")).unwrap();
 
         let seed = word(blake3::Hasher::new().update(disk.as_bytes()).update(&content).finalize().as_bytes());
         let (history, progress) = (History { seed, at_start: content }, Arc::<Progress>::default());
         let shared = (history.clone(), progress.clone());
         let thread = std::thread::spawn(move || work(client, &shared.0, &shared.1));
-        let guest = Guest { disk: disk.to_owned(), history, progress, thread, qemu, pid };
+        let guest = Guest { disk: disk.to_owned(), history, progress, thread, qemu };
         guest.goes_on();
         guest
     }
@@ -120,13 +117,6 @@ impl Guest {
         self.thread.join().expect("the guest has failed").expect("the guest has lost its disk");
         self.qemu.succeeds();
         (self.disk, self.history.at(self.progress.acknowledged.load(SeqCst)))
-    }
-
-    /// Ends it as `virsh destroy` would.
-    #[track_caller]
-    pub fn destroy(self, site: &Site, host: &str) -> DeadGuest {
-        site.sh(host, &format!("kill -KILL {}", self.pid));
-        self.died()
     }
 
     /// For a guest whose host has lost power. Nothing may have failed until then.

@@ -84,7 +84,7 @@ pub fn a_disk_comes_back_without_its_manifest(guide: &Procedure) {
     assert!(site.run(usual.next("blockpool recover")).contains(&identity));
     site.wait_until_serving(&HOSTS);
 
-    site.run(guide.next("disk restore").with("IDENTITY", &identity));
+    site.run(guide.next("disk restore").with("0123456789abcdef", &identity));
     disks[0].0 = "vm1-saved".into();
     site.assert_holds("hv2", &disks[0].0, &disks[0].1);
     assert_nothing_lost(&site, "array", restart_guests(&site, disks));
