@@ -39,23 +39,40 @@ pub(crate) async fn run(disk: Disk) {
     shared.io.folder(FolderOp::Close { folder }).await.ok();
 }
 
-/// An open file keeps its space when it is deleted, so a host lets go of a disk's files as soon as it has lost the disk.
+/// An open file keeps its space when it is deleted, and on NFS its folder too. So a host lets go of the home volume as
+/// soon as it has lost the disk, and of all files once it has no log and no client of it.
 async fn close_files(disk: &Disk) {
-    let is_ours = |state: &State| state.head().is_some_and(|head| head.owner() == Some(disk.io.me));
-    let is_deleted = |state: &State| state.head().is_some_and(|head| head.tenure == Tenure::Deleted);
-    while !is_deleted(&disk.state()) {
-        disk.until(|state| (is_ours(state) || is_deleted(state)).then_some(())).await;
-        let view = disk.until(|state| (!is_ours(state)).then(|| state.last_view.clone())).await;
-        if let Some(home) = view.and_then(|view| view.description().home.clone()) {
+    #[derive(Clone, Copy, PartialEq, PartialOrd)]
+    enum Need {
+        Nothing,
+        Folder,
+        Everything,
+    }
+    let need = |state: &State| match state.head() {
+        Some(head) if head.tenure == Tenure::Deleted => Need::Nothing,
+        Some(head) if head.owner() == Some(disk.io.me) => Need::Everything,
+        _ if is_unused(state) => Need::Nothing,
+        _ => Need::Folder,
+    };
+    let mut before = Need::Nothing;
+    loop {
+        let now = disk.until(|state| Some(need(state)).filter(|now| *now != before)).await;
+        let home = disk.state().last_view.as_ref().and_then(|view| view.description().home.clone());
+        if let Some(home) = home.filter(|_| now < before) {
             disk.io.array(ArrayOp::Close { volume: home.volume }).await.ok();
         }
+        if now == Need::Nothing {
+            disk.io.folder(FolderOp::Close { folder: Folder::Disk(disk.id()) }).await.ok();
+        }
+        before = now;
     }
-    disk.io.folder(FolderOp::Close { folder: Folder::Disk(disk.id()) }).await.ok();
-    std::future::pending().await
+}
+
+fn is_unused(state: &State) -> bool {
+    state.epochs().next().is_none() && state.connections.is_empty()
 }
 
 async fn wait_until_unused(disk: &Disk) {
-    let is_unused = |state: &State| state.epochs().next().is_none() && state.connections.is_empty();
     loop {
         disk.when_due(|state| is_unused(state).then(|| (state.used_at + FORGET_AFTER, ()))).await;
         // The other handle is the host's table's. A takeover that is under way may hold no log yet.
