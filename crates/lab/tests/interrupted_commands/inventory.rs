@@ -9,7 +9,7 @@ use std::path::Path;
 
 const BINS: &str = ".blockpool/bins";
 
-/// Hosts add these as they start and work. A deleted disk's name is kept until it is used again.
+/// Hosts add these as they start and work. A disk's witness is kept for good, and its name until it is used again.
 /// Every cluster that has ended leaves its notices and the name of its successor, for daemons and commands that wake late.
 const NOT_COUNTED: &[&str] = &[
     ".sessions",
@@ -21,6 +21,7 @@ const NOT_COUNTED: &[&str] = &[
     "/blockpool/latest-visit",
     "/blockpool/members/",
     "/blockpool/runs/",
+    "/blockpool/witnesses/",
     "/blockpool/last-change/",
     "/blockpool/former-disks/",
 ];

@@ -1,6 +1,6 @@
 //! The storage goes away, wholly or for one host, or has no room.
 
-use crate::harness::{LAYOUTS, MIB, Run, Workload, assert_same, random_bytes, wait_until};
+use crate::harness::{LAYOUTS, MIB, Run, Workload, assert_same, random_bytes, tool, wait_until};
 use crate::nfs::site::{HOSTS, PAST_A_TAKEOVER, Site, nfsctl};
 use blockpool_lab::cluster::Node;
 use std::time::Duration;
@@ -155,13 +155,19 @@ fn the_whole_site_loses_power() {
     site.finish();
 }
 
+/// Deleting it frees more than the room that batches leave to the cleaner (D6).
+fn create_junk(site: &Site) {
+    site.ok("disk create junk --size 512MiB");
+    tool("fallocate").arg("--length=512MiB").arg(site.on_server("junk")).succeeds();
+}
+
 #[test]
 #[ignore = "played inside the NFS machine"]
 fn a_layered_disk_moves_and_fails_over_on_a_full_export() {
     let site = Site::start();
     site.import("golden", &random_bytes(1, 2 * MIB));
     site.ok("disk clone vm --from golden");
-    site.ok("disk create junk --size 16MiB --layered");
+    create_junk(&site);
     site.write(1, "junk", 0, &random_bytes(2, 8 * MIB));
     site.ok("drain");
 
@@ -185,7 +191,7 @@ fn a_layered_disk_moves_and_fails_over_on_a_full_export() {
 #[ignore = "played inside the NFS machine"]
 fn the_export_fills_up() {
     let site = Site::start();
-    site.ok("disk create junk --size 16MiB");
+    create_junk(&site);
     site.ok("disk create vm --size 4MiB");
     site.write(1, "junk", 0, &random_bytes(1, 8 * MIB));
     let mut guest = site.start_guest(0, "vm");
