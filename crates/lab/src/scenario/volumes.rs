@@ -10,14 +10,13 @@ use blockpool::commands::{CloneSource, Companions, Content, Layout, Operator};
 use blockpool_array::ArrayConfig;
 use blockpool_block::{BlockRange, DiskId};
 use blockpool_config::Config;
-use futures::{StreamExt, TryStreamExt};
 use tokio::runtime::Runtime;
 
 use super::indexes::indexing;
 use super::{Setup, start};
 use crate::array::{Control, Written};
 use crate::cluster::{Backend, DiskStatus, Lab};
-use crate::content::{BLOCK_BYTES, IMAGE_BYTES, IMAGES, Image, REGION_BYTES};
+use crate::content::{BLOCK_BYTES, IMAGES, Image, REGION_BYTES};
 use crate::desktops::{Assignment, Ledger, disk_name, image_name};
 use crate::stored;
 
