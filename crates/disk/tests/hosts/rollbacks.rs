@@ -143,3 +143,14 @@ fn a_slow_read_does_not_bring_back_a_block_that_was_trimmed_meanwhile() {
     scene.rig.run(62);
     assert!(matches!(scene.rig.ask(scene.client, read_of(500, 1)), Reply::Blocks(blocks) if blocks[0].is_zero()));
 }
+
+#[test]
+fn a_drain_notices_an_old_volume_although_half_of_its_blocks_have_been_written_again() {
+    let mut scene = Scene::new();
+    scene.change_volume(HomeOp::Zero(0..10_000));
+    scene.rig.scatter(scene.client, (0..25).chain(75..100).map(|n| n * 100));
+    scene.rig.run(1);
+    let drain = scene.rig.begin(0, scene.disk, Command::Drain);
+    scene.rig.run(60);
+    assert!(scene.rig.finished.get(&drain).is_none_or(Result::is_err));
+}

@@ -12,12 +12,15 @@ use crate::io::{HomeOp, Io, Purpose};
 use crate::map::{LayerBuilder, Map};
 use crate::output::Output;
 use crate::view::View;
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, FolderOp, FolderReply, Set, Volume};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, FolderOp, FolderReply, Set, Volume, mix};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// After its flush a write-back is sampled at its first block, and at its last few groups' last ones.
 const SAMPLES: usize = 4;
+
+/// A checkpoint lists this many blocks that were written back lately. The guest may write most of them again.
+const LISTED_SAMPLES: usize = 64;
 
 /// Each takes memory while it waits for its turn.
 const OPS_AT_ONCE: usize = 512;
@@ -39,7 +42,15 @@ pub(super) async fn write_back<I: Io>(output: &Output<'_, I>, view: &View, home:
     let entries = layers[replaced.clone()].iter().map(|layer| layer.entries).sum();
     let only = segments_that_fit(output, view, &map, entries).await?;
     let (mut scan, mut layer) = (map.scan(0..BlockAddr::MAX), LayerBuilder::new(output, None));
-    let mut pass = Pass { files, volume, samples: Vec::new(), kept: Set::default(), failure: None, has_written: false };
+    let mut pass = Pass {
+        files,
+        volume,
+        samples: Vec::new(),
+        spread: Vec::new(),
+        kept: Set::default(),
+        failure: None,
+        has_written: false,
+    };
     while let Some(mut extents) = scan.next_written(files).await? {
         if let Some(only) = &only {
             extents.retain(|extent| extent.content.slot().is_some_and(|slot| only.contains(&slot.file)));
@@ -67,7 +78,8 @@ pub(super) async fn write_back<I: Io>(output: &Output<'_, I>, view: &View, home:
     if let Some(only) = only {
         return Ok(Edit { dropped: &only - &pass.kept, ..Edit::on_top(view, layer) });
     }
-    let samples = pass.samples.iter().chain(&earlier).map(|sample| sample.range.start).take(SAMPLES).collect();
+    let older = view.0.checkpoint.home_samples.iter().filter(|address| !pass.spread.contains(address));
+    let samples = pass.spread.iter().chain(older).copied().take(LISTED_SAMPLES).collect();
     Ok(Edit {
         replaced,
         layer: layer.map(Arc::new),
@@ -115,7 +127,7 @@ pub async fn confirm(io: &impl Io, view: &View) -> Result<()> {
 /// A block of the pass before that hasn't been written since. It shows a volume that has gone back.
 async fn earlier_sample(files: Files<'_, impl Io>, view: &View) -> Option<Extent> {
     let map = Map::of_layers(&view.0.checkpoint.layers, &view.0.map.cache);
-    for address in view.0.checkpoint.home_samples.iter().take(SAMPLES) {
+    for address in view.0.checkpoint.home_samples.iter().take(LISTED_SAMPLES) {
         let extent = map.locate(files, *address..address.saturating_add(1)).await.pop();
         if let Some(extent) = extent.filter(|extent| extent.content.is_at_home()) {
             return Some(extent);
@@ -135,6 +147,8 @@ struct Pass<'a, I> {
     files: Files<'a, I>,
     volume: &'a Volume,
     samples: Vec<Extent>,
+    /// Some of the blocks that it has written, chosen by a hash of the address.
+    spread: Vec<BlockAddr>,
     /// Segments with a live block that has failed (D1), and why the last one did.
     kept: Set<FileId>,
     failure: Option<Error>,
@@ -157,6 +171,7 @@ impl<I: Io> Pass<'_, I> {
                     (address, Ok(block)) => {
                         extent.content = Content::at_home(block.fingerprint());
                         push_write(&mut ops, address, block);
+                        self.spread.push(address);
                         if self.samples.is_empty() {
                             self.samples.push(extent.clone());
                         } else {
@@ -171,6 +186,8 @@ impl<I: Io> Pass<'_, I> {
             }
         }
         let written = samples_of(&ops);
+        self.spread.sort_by_cached_key(|address| mix(*address));
+        self.spread.truncate(LISTED_SAMPLES / 2);
         self.samples.extend(last);
         if self.samples.len() > SAMPLES {
             self.samples.remove(1);

@@ -53,10 +53,13 @@ pub fn a_dead_host_and_a_killed_writer_lose_nothing(guide: &Procedure) {
     site.wait_until_serving(&["hv1"]);
 
     // The writer process is killed in a write, which lands later.
-    let vm1 = Guest::start(&site, "hv1", "vm1", content);
-    let scope = Scope { mount: Some("hv1".into()), volume: Some("vm1".into()) };
+    // The fault also holds reads, and only a volume's first write-back doesn't begin with one.
+    let vm1 = Guest::start(&site, "hv2", "vm1", content);
+    site.sh(ANY, "blockpool disk clone vm4 --from desktop --plain");
+    let vm4 = Guest::start(&site, "hv1", "vm4", desktop_image());
+    let scope = Scope { mount: Some("hv1".into()), volume: Some("vm4".into()) };
     site.control("array", async |array| array.break_mount(MountFault::LateWrites, scope).await);
-    let _drain = site.start(ANY, "blockpool drain vm1");
+    let _drain = site.start(ANY, "blockpool drain vm4");
     let kill_in_a_write = format!(
         "writer=$(dirname $(grep -lx blockpool-write /proc/[0-9]*/comm))
         until grep -qs '^{} ' $writer/task/*/syscall; do sleep 0.1; done; sleep 0.5; kill -KILL ${{writer#/proc/}}",
@@ -65,15 +68,15 @@ pub fn a_dead_host_and_a_killed_writer_lose_nothing(guide: &Procedure) {
     site.sh("hv1", &kill_in_a_write);
     site.control("array", async |array| array.heal_mounts(None).await);
     site.sh(ANY, "until [[ $(blockpool status) = *'evacuate HOST'* ]]; do sleep 0.5; done");
-    let (_, content) = vm1.stop();
+    let (_, content) = vm4.stop();
 
     let advice = site.start(ANY, guide.quoted("--disconnect").with("HOST", "hv1").script()).finish().stderr;
     assert!(advice.contains("reboot it now"), "{advice}");
     site.power_off(&["hv1"]);
     site.power_on(&["hv1"]);
     site.wait_until_healthy();
-    site.assert_holds("hv3", "vm1", &content);
-    assert_nothing_lost(&site, "array", [Guest::start(&site, "hv1", "vm1", content), vm2, vm3]);
+    site.assert_holds("hv3", "vm4", &content);
+    assert_nothing_lost(&site, "array", [Guest::start(&site, "hv1", "vm4", content), vm1, vm2, vm3]);
 }
 
 pub fn a_write_through_disk_is_freed_before_the_fence(guide: &Procedure) {
