@@ -31,8 +31,8 @@ The last head comes first (D11). Who writes it?
 | Option | Outcome |
 |---|---|
 | Always a host | Needs a running host, and a folder whose head agrees with etcd's. A disk whose folder is lost or old could never be deleted |
-| Always the command | Holders keep their logs until they next look at the head |
-| **A holder if one runs, and otherwise the command** | |
+| A holder if one runs, and otherwise the command | Built first. The host removes the folder before the manifest goes, so a killed delete and a lost etcd left a disk that seemed to have lost its folder |
+| **Always the command, which tells the holders at the end** | |
 
 The command needs no seal. No write is numbered under a head without attachments (A4), and its rename fails if the disk has been attached since. It fences the head's home writer first (S13).
 If the folder is lost, the last head goes only to etcd. If it is old, the last head's number exceeds etcd's.
@@ -59,6 +59,17 @@ etcd no longer lists drafts. One that a killed run makes after its disk was dele
 0.2.0 found what `recover` had left out by its redo log, and so missed [a left-out image](image-delete-misses-left-out-image.md).
 Now it takes every identity that has a manifest, a folder or a hidden name, and that etcd lacks. That also covers an etcd that has gone back.
 A clone among them refuses the removal. So does an overlay, or one whose first block can't be read or may be in a host's memory, unless `--ignore-overlays` is given.
+
+## What it costs
+
+4,000 clones of one image, on local files, with debug builds. The machine had a load of 110 to 150 on 32 cores, so only the ratio means anything.
+
+| | 0.2.0 | Folders |
+|---|--:|--:|
+| `disk clone` | 18 s, 25 s of CPU | 37 and 59 s, 40 and 65 s of CPU |
+| `disk delete` | 72 s, 62 s of CPU | 175 s, 119 s of CPU |
+
+**Both are about twice as slow, or more.** Most of the time is in the kernel. A disk now has two folders, a segment and a head, each with its flushes. It has not been profiled.
 
 ## Sizes
 

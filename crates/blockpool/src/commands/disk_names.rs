@@ -39,6 +39,9 @@ impl Operator {
             Heir::Adopted => former.was_released,
         };
         let check = async {
+            if let Heir::New = heir {
+                self.ensure_is_no_left_out_name(name).await?;
+            }
             if reuse == NameReuse::Allow {
                 return Ok(());
             }

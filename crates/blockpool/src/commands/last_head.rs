@@ -16,6 +16,7 @@ use tokio::time::timeout;
 const FENCE_WITHIN: Duration = Duration::from_secs(10);
 
 /// A disk's head, as the array and etcd had it.
+#[derive(Clone)]
 pub(super) struct Heads {
     /// None if the folder is lost, or its head has a name that is no head's.
     pub on_array: Option<Head>,

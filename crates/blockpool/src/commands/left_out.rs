@@ -88,6 +88,17 @@ impl Operator {
         Ok(found)
     }
 
+    /// Its VMs may still be running, and those that read it by name would reach the new content.
+    pub(super) async fn ensure_is_no_left_out_name(&self, name: &str) -> Result<()> {
+        let left_out = self.left_out_at_first.get_or_try_init(|| Box::pin(self.left_out())).await?;
+        match left_out.iter().find(|it| matches!(it.content(), Some(Ok(manifest)) if manifest.name() == name)) {
+            Some(it) => {
+                bail!("the array has {it}, which etcd doesn't know; choose another name, or see `blockpool status`")
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Indexes, traces, drafts and the memories of names. Each one's name ends in the identity that its own follows from.
     async fn own_volumes(&self) -> Result<Vec<VolumeId>> {
         let names = self.array.list_all().await?;

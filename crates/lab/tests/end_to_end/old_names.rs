@@ -12,7 +12,8 @@ fn on_files() -> Cluster {
 /// As it was while the command that made the name was at work.
 async fn set_back_to_claim(cluster: &Cluster, name: &str, command: &str) {
     let named = cluster.connect_etcd().await.name(name).await.unwrap().unwrap().named;
-    let claim = json!({"token": 1, "command": command, "volume": named.identity(), "fate": "Deleted", "stage": "Making"});
+    let claim =
+        json!({"token": 1, "command": command, "volume": named.identity(), "fate": "Deleted", "stage": "Making"});
     let claimed = serde_json::to_string(&Named::Claimed(serde_json::from_value(claim).unwrap())).unwrap();
     cluster.etcdctl().args(["put", &format!("/blockpool/names/{name}"), &claimed]).succeeds();
 }
@@ -51,6 +52,9 @@ fn an_image_or_a_volume_is_not_taken_from_a_disk_that_etcd_has_forgotten() {
         }
         for command in ["image delete golden --ignore-overlays", "image release golden"] {
             assert!(cluster.fails(command).contains("clone of golden that this cluster doesn't know"), "{command}");
+        }
+        for command in ["disk create vm --size 1M --layered", "disk clone vm --from golden --reuse-name"] {
+            assert!(cluster.fails(command).contains("choose another name"), "{command}");
         }
         if layout == "--plain" {
             assert!(cluster.fails("disk adopt vm").contains("--volume-only"));
