@@ -17,6 +17,10 @@ use crate::state::owner::Alteration;
 use blockpool_block::{AttachmentChange, Folder, FolderOp};
 use blockpool_store::{Change, Description, Epoch, Position, View};
 use futures::channel::oneshot;
+use std::time::Duration;
+
+/// Closing a disk ends the deleting of what its write-back has freed. A drain gives that this long, and `Tidy` does the rest.
+const SWEPT_WITHIN: Duration = Duration::from_secs(5);
 
 /// Publishing a folder may be repeated, and an error leaves open whether the disk exists.
 const PUBLISH_TRIES: usize = 5;
@@ -122,6 +126,10 @@ async fn own(disk: &Disk) -> Result<Head> {
     if is_serving { Ok(head) } else { insist(disk, Aim::Open).await }
 }
 
+fn is_swept(state: &State) -> bool {
+    state.serving().is_none_or(|owner| owner.swept == owner.marks.as_ref().map(|it| it.counted().view.checkpoint()))
+}
+
 async fn drain(disk: &Disk) -> Result<Head> {
     loop {
         let waiting = disk.wait_for_array(false);
@@ -134,6 +142,7 @@ async fn drain(disk: &Disk) -> Result<Head> {
         confirm_files(disk, &head, position).await?;
         // D3.
         raise(disk, &head, Some(position)).await?;
+        disk.io.within(SWEPT_WITHIN, disk.until(|state| (state.has_writer() || is_swept(state)).then_some(()))).await;
         drop(waiting);
         if disk.state().has_writer() {
             return Ok(head);
