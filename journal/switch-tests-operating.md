@@ -47,7 +47,8 @@ New: four in `status.rs` (`forget` after `evacuate`, a dead member of etcd, a sh
 | `small-host-waits-for-fence`, `device-read-from-page-cache` | P35, R31 | ported | They name and copy the folder |
 | `unused-disk-comes-to-need-a-reopen`, `unused-disk-is-applied-after-the-fence` | P43, P37 | ported | Drained first. The first gives the hosts 45 s. The second, now `…-written-back-…`, waits for `unfenced` in the list |
 | `full-etcd-shows-ok` | P52 | kept | Two commands must now also say that etcd is full |
-| `reopen-hangs-on-full-array`, `guest-waits-on-host-without-session`, `drain-passes-attached-client`, `lun-trim-stalls-writes` | P28, P36 | kept | They pass, and are marked as fixed |
+| `reopen-hangs-on-full-array`, `guest-waits-on-host-without-session`, `lun-trim-stalls-writes` | P28 | kept | They pass, and are marked as fixed |
+| `drain-passes-attached-client` | P36 | kept | Still open: the departed client's connection keeps the disk open. It passed once, on an earlier build |
 | `last-hosts-flag-stops-disk` | P38 | ported | It passes. A host that is alone now rescues the log before it takes over, so the script waits for that trouble |
 | `idle-disk-needs-reopen`, `open-connection-needs-reopen` | P43 | kept | They pass, and are marked as fixed |
 
