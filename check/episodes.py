@@ -661,34 +661,38 @@ def long_unfenced(rig):
 
 @episode(SLOW)
 def late_write_back(rig):
-    """An owner's writes to the array are held up, and land after the same block has been written and drained elsewhere. Its daemon may crash."""
-    rig.up()
-    lab, draw = rig.lab, rig.draw
-    rig.usual_disks(pause=0.1)
+    """An owner's write-back is held up halfway, and lands after the same blocks have been written and drained elsewhere. Its daemon may crash."""
+    rig.up(memory_mib=64, iops=2000)
+    lab, draw, shape = rig.lab, rig.draw, Shape(8 * MIB, list(range(0, 2048, 2)), 1)
+    writes = [(wire.WRITE, start * BLOCK, BLOCK) for start in shape.starts]
+    rig.disk("neighbour", Shape.whole(4), layout="layered", pause=0.1)
     rig.boot(0)
+    rig.stop_watching()
+    rig.disk("plain", shape, layout="plain")
     rig.put_on_trial(P.ARRAY_FORWARDS, P.ONLY_TIME)
-    for block, disk in enumerate(rig.plain()[:1] * 2 + ["clone", "blank"]):
-        rig.stop_guests([disk])
+    for turn in range(2):
         victim, other = draw.sample(lab.hosts, 2)
-        with contextlib.ExitStack() as clients:
-            old = clients.enter_context(rig.client(disk, victim))
-            old.must_write([P.RECOVERS], block)
-            rig.must_drain([P.DRAINED], [disk])
-            old.must_write([P.RECOVERS], block)
-            began = time.monotonic()
-            with lab.mount_fault("late-writes", victim, rig.places(disk)[-1]) if lab.backend == "mount" else lab.cut("array", [victim], one_way=True):
-                rig.drain([disk], limit=1)
-                crashed = [victim] * (block % 2 and lab.backend == "mount")
-                lab.kill(*crashed)
-                new = clients.enter_context(rig.client(disk, other))
-                new.must_write([P.FAILOVER], block)
-                lab.start(*crashed)  # The new daemon must not vouch for the old one's writer.
-                rig.drain([disk], limit=3)
-            time.sleep(1 if lab.backend == "mount" else min(time.monotonic() - began, 6) + 0.3)  # TCP doubles its wait each time.
-            new.must_write([P.RECOVERS], block + 8)  # Another block, so that nothing makes a late write good.
-        rig.must_drain([P.DRAINED], [disk])
-        rig.must_look([P.DRAINED], [disk])
-        rig.must_read([P.RECOVERS], [disk])
+        before, deadline = rig.first_block_at_home("plain"), time.monotonic() + 60
+        rig.flood("plain", victim, writes)
+        with concurrent.futures.ThreadPoolExecutor(1) as operator, contextlib.ExitStack() as fault:
+            with rig.client("plain", victim):  # So the disk stays there.
+                operator.submit(rig.drain, ["plain"], 5)
+                while rig.first_block_at_home("plain") == before:
+                    if time.monotonic() > deadline:
+                        raise SceneFailed("no write-back began")
+                    time.sleep(0.005)
+                with lab.paused(victim):
+                    fault.enter_context(lab.mount_fault("late-writes", victim, "plain") if lab.backend == "mount" else lab.cut("array", [victim], one_way=True))
+                time.sleep(0.5)
+            crashed = [victim] * (turn and lab.backend == "mount")
+            lab.kill(*crashed)
+            rig.flood("plain", other, writes)
+            lab.start(*crashed)  # The new daemon must not vouch for the old one's writer.
+            with rig.client("plain", other):
+                rig.drain(["plain"], limit=5)
+        time.sleep(1 if lab.backend == "mount" else 7)  # TCP doubles its wait each time.
+        rig.must_drain([P.DRAINED], ["plain"])
+        rig.must_look([P.DRAINED], ["plain"])
         rig.settle()
     rig.start_guests()
     rig.finish()
@@ -1418,7 +1422,7 @@ def _go_back_while_off(rig, part):
     lab.start(*lab.hosts)
     _probe(rig, P.OLD_COPY, rig.disks, seconds=5)
     with rig.frozen():
-        _put_in_place(rig, current)
+        _put_in_place(rig, current, {"each last segment": "all but each head", "an overlay": "each folder"}.get(part, part))
     rig.set_habits(patience=5, moves=0.15)
     rig.start_guests()
     rig.settle([P.RECOVERS, P.OLD_COPY])
@@ -2554,6 +2558,13 @@ def failed_migrations(rig):
                     rig.must_run([P.RECOVERS], "disk", "detach", other.attachment.disk, other.attachment.token)
         rig.set_habits(moves=0.5, crashes=0.05, patience=5)
         time.sleep(3)
+    rig.hold_still()
+    for disk in ["clone", "blank"]:  # And to the source's own host.
+        rig.detach(disk, "incoming")
+        other = _SecondCopy(rig, rig.attach(disk, rig.guests[disk].host, incoming=True, name="second"))
+        other.may_try = True
+        time.sleep(1.5)
+        other.destroy()
     rig.finish()
 
 

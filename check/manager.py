@@ -37,8 +37,10 @@ class Manager:
             self._record("attached", disk=disk, of=began)
         return attachment
 
-    async def attach_incoming(self, disk: str, host: str, connections: int = 1, limit: float = 70) -> Attachment | None:
-        return await self._add(disk, host, connections, limit, "--incoming")
+    async def attach_incoming(
+        self, disk: str, host: str, connections: int = 1, limit: float = 70, name: str | None = None
+    ) -> Attachment | None:
+        return await self._add(disk, host, connections, limit, "--incoming", *(["--as", name] if name else []))
 
     async def end(self, verb: str, attachment: Attachment, limit: float = 70) -> bool:
         """The verb is `detach` or `handover`."""
@@ -63,9 +65,9 @@ class Manager:
             task.cancel()
         await asyncio.gather(*self._owed, return_exceptions=True)
 
-    async def _add(self, disk: str, host: str, connections: int, limit: float, how: str) -> Attachment | None:
+    async def _add(self, disk: str, host: str, connections: int, limit: float, *how: str) -> Attachment | None:
         output = await self._run(
-            limit, "attach", disk, "--host", host, how, "--json", *["--multi-conn"] * (connections > 1)
+            limit, "attach", disk, "--host", host, *how, "--json", *["--multi-conn"] * (connections > 1)
         )
         return Attachment(disk, host, json.loads(output.splitlines()[0])["token"], connections) if output else None
 

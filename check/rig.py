@@ -18,7 +18,7 @@ from pathlib import Path
 
 import nbd_wire as wire
 import promises as P
-from content import CELLS, UNREADABLE, Shape, decode, encode, image_value
+from content import BLOCK, CELLS, UNREADABLE, Shape, decode, encode, image_value
 from guest import Guest, Habits, change, read, stray_write, write
 from lab import Lab, SceneFailed
 from manager import Manager
@@ -281,12 +281,12 @@ class Rig:
 
         self.insist(promises, f"`{' '.join(words)}`", attempt)
 
-    def attach(self, disk, host, incoming=False):
+    def attach(self, disk, host, incoming=False, **options):
         """For a client that is none of the guests."""
         got = []
 
         def attempt():
-            got[:] = [self.call((self.manager.attach_incoming if incoming else self.manager.attach)(disk, host))]
+            got[:] = [self.call((self.manager.attach_incoming if incoming else self.manager.attach)(disk, host, **options))]
             return not got[0] and disk
 
         self.insist([P.RECOVERS], "a disk to be attached", attempt)
@@ -409,6 +409,13 @@ class Rig:
         """Reads it from the array, past every host. Returns whether that worked, which it needn't while files are being deleted."""
         has_volume = self.layouts[disk] == "layered" or self.look_at(disk, "volume", unfenced_since=unfenced_since)
         return self.look_at(disk, "folder") and has_volume
+
+    def first_block_at_home(self, disk):
+        if self.lab.backend == "stand-in":
+            host, port = self.lab.addresses["array"].split(":")
+            return self._connected((host, int(port)), disk, 30, lambda connection: connection.ask(wire.READ, 0, BLOCK))
+        with open(self.lab.volumes / disk, "rb", buffering=0) as volume:
+            return volume.read(BLOCK)
 
     def must_look(self, promises, disks=None):
         for disk in disks or self.disks:
