@@ -49,6 +49,10 @@ impl Budget {
         self.used_bytes
     }
 
+    pub fn is_overdrawn(&self) -> bool {
+        self.used_bytes > self.limit_bytes
+    }
+
     /// Whether pieces have shrunk to one block.
     pub fn is_exhausted(&self) -> bool {
         self.used_bytes + PIECE_BYTES as usize > self.limit_bytes + OVERDRAFT_BYTES

@@ -21,6 +21,8 @@ use std::collections::VecDeque;
 const MAX_OUTBOX_PARTS: usize = 4096;
 /// The same for open requests and replies together, while the connections' queues take too much memory.
 const LEAN_QUEUE_LENGTH: usize = 16;
+/// A connection's open reads, while all together overdraw their budget.
+const OVERDRAWN_READS: usize = 8;
 /// Flushes carry no data, so no budget counts them, and none waits for room behind writes.
 const MAX_OPEN_FLUSHES: usize = 64;
 
@@ -200,6 +202,12 @@ impl Transmission {
         self.open.iter().any(|(_, open)| open.request.command == Command::Read)
     }
 
+    /// No memory is set aside for the tasks of the reads that overdraw the budget.
+    fn has_enough_reads(&self, shared: &Shared) -> bool {
+        let mut reads = self.open.iter().filter(|(_, open)| open.request.command == Command::Read);
+        shared.reads.is_overdrawn() && reads.nth(OVERDRAWN_READS - 1).is_some()
+    }
+
     /// How much of a write's payload the client has yet to send, of what can be taken now.
     pub fn awaited_payload_bytes(&self) -> usize {
         match &self.step {
@@ -350,6 +358,7 @@ impl Transmission {
                 self.submit_flush(open, shared);
                 Ok(Step::Header)
             }
+            Command::Read if self.has_enough_reads(shared) => wait(Pause::NeedsRoom),
             Command::Read if shared.reads.try_take(&mut self.reads, cost(offset, length)) => {
                 let whole = self.open(request, arrived);
                 self.submit(whole, disk::Request::Read { offset, length }, shared);
