@@ -44,7 +44,7 @@ The first guess for the clones was their prefetches. heaptrack showed that it wa
 2. **Jobs.** Each held 64 MiB of blocks, and every disk may have one. A limit on their number would let jobs that hang stop the others. So a job asks for each group of blocks, and gets half of what is free of a 64th of the memory, or at least 64 KiB. It never waits.
 3. **Partial writes.** The loads of their old content outlived their connections.
 4. **Waiting reads.** A read of 4 KiB takes about twice that for its tasks, which no budget counted. A sixteenth of the memory, up to 128 MiB, is now set aside, and the cache is that much smaller.
-   That took the clones to 547, and `threads-outgrow-memory` only to 570, since the heap was still faulted in to its full size. Without that it reached 562. So a connection now also keeps only eight reads open while the budget is overdrawn.
+   That took the clones to 547, and `threads-outgrow-memory` only to 570, since the heap was still faulted in to its full size. Without that it reached 562. So a connection now also keeps only eight reads open while the budget is overdrawn, which gave 550.
 
 Two more were found by reading, and mended before the first run.
 

@@ -224,10 +224,9 @@ impl Snapshot {
             "kind",
             count_by_kind(health.volumes.values().chain(health.folders.values())),
         )?;
-        if let Some(room) = health.room {
-            page.gauge("array_free_bytes", "The room that the array has left", room.free_bytes as f64)?;
-            page.gauge("array_size_bytes", "All the room that it has", room.total_bytes as f64)?;
-        }
+        let [free, size] = health.room.map_or([f64::NAN; 2], |room| [room.free_bytes as f64, room.total_bytes as f64]);
+        page.gauge("array_free_bytes", "The room that the array has left, once it has said", free)?;
+        page.gauge("array_size_bytes", "All the room that it has", size)?;
         let help = "Hosts that answer this one far later than the others do";
         page.gauge("slow_peers", help, self.status.host.log.slow_peers.len() as f64)
     }
