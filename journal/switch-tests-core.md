@@ -1,7 +1,7 @@
 # The tests of `crates/log` across the switch
 
 2a92fa1d has them as they were. Ports are in `crates/disk/tests/hosts`, or in `crates/store/tests` where the name begins with `store::`. † marks a test that was expected to fail. Its port passes, unless the row says otherwise.
-`ages.rs` is in [the simulator's table](switch-tests-simulator.md). The ports run on an array of 5 ms and 20,000 ops a second, where the old rig had steps of 10 ms.
+`ages.rs` is in [the simulator's table](switch-tests-simulators.md). The ports run on an array of 5 ms and 20,000 ops a second, where the old rig had steps of 10 ms.
 
 The crate's unit tests went with the types that they tested. `disk` and `store` have their own.
 

@@ -3,8 +3,8 @@
 use super::arguments::{AttachArguments, AttachTarget, AttachmentCommand};
 use super::print;
 use crate::commands::{AttachMode, AttachOptions, Handover, Operator};
-use blockpool_config::Config;
 use anyhow::{Context, Result, bail};
+use blockpool_config::Config;
 use futures::stream::{self, Stream, StreamExt};
 use rustix::process::{Pid, Signal, kill_process};
 use std::ffi::{OsStr, OsString};

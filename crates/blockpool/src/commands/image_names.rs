@@ -47,7 +47,9 @@ async fn remember(array: &Array, name: &str, bytes: Vec<u8>) -> Result<()> {
 pub(super) async fn give_to_disk(array: &Array, name: &str, reuse: NameReuse) -> Result<()> {
     match reuse {
         NameReuse::Refuse => ensure!(recall(array, name).await?.is_none(), refusal(name)),
-        NameReuse::Allow if array.has(&memory_of(name).name).await? => remember(array, name, vec![0; BLOCK_BYTES]).await?,
+        NameReuse::Allow if array.has(&memory_of(name).name).await? => {
+            remember(array, name, vec![0; BLOCK_BYTES]).await?
+        }
         NameReuse::Allow => {}
     }
     Ok(())

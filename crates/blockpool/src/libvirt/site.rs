@@ -3,9 +3,9 @@
 use super::domain::{Access, Domain, Layer, Source};
 use super::ledger::Ledger;
 use crate::commands::{AttachMode, AttachOptions, Operator};
-use blockpool_config::Config;
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::Token;
+use blockpool_config::Config;
 use std::path::{Path, PathBuf};
 
 pub struct Site {

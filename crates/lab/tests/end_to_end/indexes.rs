@@ -286,12 +286,12 @@ fn assert_read_fails(client: &mut nbd::Client, offset: usize) {
 #[test]
 fn a_changed_image_raises_the_alarm_and_fails_a_clones_read_of_that_block_and_no_other() {
     for (backend, layout) in [(Backend::StandIn, "--plain"), (Backend::Files, "--layered")] {
- with_changed_image(backend, layout, |mut clone, content| {
-        assert_read_fails(&mut clone, MIB);
-        for part in [0..MIB, MIB + BLOCK..content.len()] {
-            assert_same("the clone", &clone.read(part.start, part.len()), &content[part]);
-        }
-    });
+        with_changed_image(backend, layout, |mut clone, content| {
+            assert_read_fails(&mut clone, MIB);
+            for part in [0..MIB, MIB + BLOCK..content.len()] {
+                assert_same("the clone", &clone.read(part.start, part.len()), &content[part]);
+            }
+        });
     }
 }
 

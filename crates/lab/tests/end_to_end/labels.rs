@@ -19,9 +19,17 @@ fn labelled(image_volume: u64) -> Vec<u8> {
 async fn no_copy_is_taken_for_a_disk_or_an_image_however_it_has_been_padded() {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
     cluster.import("golden", &random_bytes(1, MIB));
-    let Named::Image(image) = cluster.connect_etcd().await.name("golden").await.unwrap().unwrap().named else { panic!() };
+    let Named::Image(image) = cluster.connect_etcd().await.name("golden").await.unwrap().unwrap().named else {
+        panic!()
+    };
     let path = |name: &str| cluster.volumes_dir().join(name);
-    for (name, size) in [("exact", MIB + 1000), ("padded", MIB + 4096), ("grown", 24 * MIB), ("sparse", MIB + 1000), ("holed", 24 * MIB)] {
+    for (name, size) in [
+        ("exact", MIB + 1000),
+        ("padded", MIB + 4096),
+        ("grown", 24 * MIB),
+        ("sparse", MIB + 1000),
+        ("holed", 24 * MIB),
+    ] {
         let mut bytes = labelled(image.volume.id.0);
         bytes.resize(size, 0);
         fs::write(path(name), bytes).unwrap();

@@ -12,7 +12,9 @@ fn a_disk_is_created_cloned_or_adopted_in_either_layout_and_released_whole() {
         let first = [random_bytes(1, MIB), vec![0; 5 * MIB], random_bytes(2, 512)].concat();
         cluster.import("golden", &first);
         let size = format!(" --size {}", first.len());
-        for (verb, rest, default) in [("create", &*size, "plain"), ("clone", " --from golden", "layered"), ("adopt", "", "plain")] {
+        for (verb, rest, default) in
+            [("create", &*size, "plain"), ("clone", " --from golden", "layered"), ("adopt", "", "plain")]
+        {
             for (option, layout) in [("", default), (" --plain", "plain"), (" --layered", "layered")] {
                 let name = format!("{verb}{}", option.trim());
                 if verb == "adopt" {

@@ -1,10 +1,10 @@
 //! A stranger, or a host of another cluster, gets nothing. Each refusal is paired with the same request succeeding.
 
 use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool};
-use blockpool_config::Config;
 use blockpool_block::{HostId, Incarnation};
 use blockpool_cluster::links::{HostClient, Lane, dial};
 use blockpool_cluster::tls::Credentials;
+use blockpool_config::Config;
 use blockpool_lab::cluster::Node;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};

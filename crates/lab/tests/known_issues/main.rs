@@ -1,4 +1,4 @@
-//! The README's known issues, as tests that are expected to fail.
+//! The known issues, as tests that are expected to fail.
 //!
 //! Each is a script in this folder, whose first lines say what should hold. It exits with 1 while its bug is there, with
 //! 0 once it is gone, and with 2 if it couldn't set its scene. A test here passes only if its script exits with 1 and
@@ -13,7 +13,7 @@ use std::process::{Command, Stdio};
 use std::sync::RwLock;
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/known_issues");
-const README: &str = include_str!("../../../../README.md");
+const PAGE: &str = include_str!("../../../../docs/known-issues.md");
 /// These judge how long something takes, so no other script runs beside them.
 const TIMED: [&str; 2] = ["handover-waits-for-notices", "forwarded-read-starves"];
 
@@ -57,7 +57,10 @@ fn play(script: &str, needs: &[Ability], bug: Bug) {
         .unwrap();
     let said = [&errors, &out].map(|path| String::from_utf8_lossy(&std::fs::read(path).unwrap()).into_owned()).concat();
     let Open(symptom) = bug else { return assert!(status.success(), "{script} fails ({status}):\n{said}") };
-    assert!(!status.success(), "{script} passes now, so mark it as fixed and take it out of the README:\n{said}");
+    assert!(
+        !status.success(),
+        "{script} passes now, so mark it as fixed and take it out of docs/known-issues.md:\n{said}"
+    );
     let mut grep = Command::new("sh");
     let has_symptom =
         grep.args(["-c", r#"tail -n 1 "$1" | grep -qE "$0""#, symptom]).arg(out).status().unwrap().success();
@@ -70,13 +73,13 @@ fn a_script_harms_no_lab_that_runs_beside_it() {
 }
 
 #[test]
-fn every_script_is_run_and_those_of_open_bugs_are_in_the_readme() {
+fn every_script_is_run_and_those_of_open_bugs_are_listed() {
     let topics = [clients::SCRIPTS, names::SCRIPTS, operating::SCRIPTS, stored::SCRIPTS, without_etcd::SCRIPTS];
     let names = std::fs::read_dir(FOLDER).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
     for script in names.filter(|name| !name.contains('.')) {
         let row = topics.into_iter().flatten().find(|(name, _)| *name == script.replace('-', "_"));
         let (_, bug) = row.unwrap_or_else(|| panic!("no test runs {script}"));
-        let is_listed = README.contains(&format!("known_issues/{script})"));
-        assert_eq!(is_listed, *bug != Fixed, "whether the README's known issues have {script}");
+        let is_listed = PAGE.contains(&format!("known_issues/{script})"));
+        assert_eq!(is_listed, *bug != Fixed, "whether docs/known-issues.md has {script}");
     }
 }

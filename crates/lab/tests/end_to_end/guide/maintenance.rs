@@ -24,7 +24,8 @@ pub fn a_host_is_taken_out(guide: &Procedure) {
     site.power_off(&["hv3"]);
     let vm3 = Guest::start(&site, "hv1", "vm3", content);
     site.run(guide.next("forget"));
-    let only_etcd_misses_it = r#"[.problems[] | select(.severity != "ok") | .subjects] == [["https://192.0.2.3:2379"]]"#;
+    let only_etcd_misses_it =
+        r#"[.problems[] | select(.severity != "ok") | .subjects] == [["https://192.0.2.3:2379"]]"#;
     site.sh(ANY, &format!("until jq -en 'input | {only_etcd_misses_it}' <(blockpool status --json); do sleep 1; done"));
     assert_nothing_lost(&site, "array", [vm1, vm2, vm3]);
 }
