@@ -1,9 +1,9 @@
 //! `blockpool host`: drives one host's state machines with real sockets and clocks.
 //!
-//! Three threads do nearly all the work. The [`driver`] owns the host, and every socket that a request waits on. The
-//! [`bulk`] thread carries what is fetched ahead. The background thread runs what is slow or rare: most [`handshakes`],
-//! the array, etcd and dialling ([`background_io`]), and the metrics page. A few more threads compress batches
-//! ([`compute`]). All report through the [`mailbox`].
+//! Three threads do nearly all the work. The `driver` owns the host, and every socket that a request waits on. The
+//! `bulk` thread carries what is fetched ahead. The background thread runs what is slow or rare: most `handshakes`,
+//! the array, etcd and dialling (`background_io`), and the metrics page. A few more threads compress batches
+//! (`compute`). All report through the `mailbox`.
 
 mod acceptor;
 mod access;
