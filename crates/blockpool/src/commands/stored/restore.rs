@@ -31,6 +31,7 @@ pub async fn restore_disk(operator: &Operator, restore: &Restore) -> Result<()> 
     let disk = source.open(&restore.name, restore.tolerance).await.with_context(cant_restore)?;
     check_size(disk.description.size_bytes)?;
     operator.ensure_enough_hosts().await?;
+    operator.ensure_is_no_left_out_name(name).await?;
     let claim = Claim::to_make(restore.command()?);
     claims.make_way_for_volume(name, &claim).await?;
     let image = find_or_restore_image(operator, restore, &disk).await.with_context(cant_restore)?;
