@@ -53,9 +53,15 @@ impl FromFolder {
                 }
             };
             ensure!(*its_name == *name || self.identity.is_none(), "the disk with that identity is named {its_name}");
-            found.extend((*its_name == *name).then_some((newest.name.volume.to_string(), disk)));
+            found.extend((*its_name == *name).then_some((newest.name.volume, disk)));
         }
-        let identities = Vec::from_iter(found.iter().map(|(id, _)| id.as_str())).join(", ");
+        // No later disk was given the name while a volume had it.
+        let has_the_name = |id: VolumeId| is_same(&identity_link(&self.folder, id), &self.folder.join(name));
+        if found.iter().any(|(id, _)| has_the_name(*id)) {
+            found.retain(|(id, _)| has_the_name(*id));
+            unreadable = None;
+        }
+        let identities = Vec::from_iter(found.iter().map(|(id, _)| id.to_string())).join(", ");
         ensure!(found.len() < 2, "{place} has several disks of that name; add --identity with one of {identities}");
         match (found.pop(), self.identity) {
             // The unreadable one may be a later disk of the same name.

@@ -24,6 +24,7 @@ fn bad_bits_cost_only_their_blocks_are_reported_and_end_when_those_are_written()
             let mut content =
                 [random_bytes(seed + written as u64, written * BLOCK), vec![0; 2 * MIB - written * BLOCK]].concat();
             cluster.ok(&format!("disk create {disk} --size 2M {layout}"));
+            cluster.ok(&format!("disk durable-flush {disk} on"));
             write_and_drain(&cluster, disk, &content[..written * BLOCK]);
             for offset in bad.map(|block| block * BLOCK) {
                 let at_home = (cluster.volumes_dir().join(disk), offset);
@@ -34,7 +35,9 @@ fn bad_bits_cost_only_their_blocks_are_reported_and_end_when_those_are_written()
             empty_caches(&cluster);
 
             content[MIB..].copy_from_slice(&random_bytes(seed + 1000, MIB));
-            let mut guest = log(&cluster, disk, &[(MIB, &content[MIB..])]);
+            let mut guest = cluster.start_guest(0, disk);
+            guest.write(MIB, &content[MIB..]);
+            guest.flush();
             assert_eq!(unreadable(&mut guest, &content), bad);
             wait_until("status tells of it", || status(&cluster).contains(disk));
             bad.iter().for_each(|block| guest.write(block * BLOCK, &content[block * BLOCK..][..BLOCK]));

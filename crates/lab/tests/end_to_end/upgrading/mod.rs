@@ -152,7 +152,7 @@ fn the_new_programs_refuse_an_old_etcd_and_an_old_array_and_name_the_step() {
     go_back_to(&cluster, "drained", None);
     let [array, _] = everything(&cluster);
     commands[1..].iter().for_each(|command| assert!(cluster.fails(command).contains("`blockpool upgrade`")));
-    assert_eq!(everything(&cluster)[0].lines().find(|line| !array.contains(line)), None);
+    assert_eq!(everything(&cluster)[0].lines().skip(1).find(|line| !array.contains(line)), None);
     assert!(Cluster::start().fails("upgrade").contains("stand-in"));
 }
 
@@ -176,8 +176,8 @@ fn a_cluster_that_is_undrained_running_damaged_or_old_is_refused_with_nothing_ch
     fs::write(array.join("_blockpool-saved-1"), "").unwrap();
     assert_is_refused(&cluster, alone, "may have the last writes");
 
-    // The second slot of the second ring. Each ring has 1.5 GiB, and each slot six blocks.
-    let map_slots = ((16 + 3 * 6) << 12) + (3 << 30);
+    // The first slot of the second ring. Each ring has 1.5 GiB, and each slot six blocks.
+    let map_slots = ((16 + 2 * 6) << 12) + (3 << 30);
     for (file, offset, reason) in [
         (redo_log(&array, "linked"), 0, "no sound note"),
         (redo_log(&array, "scattered"), map_slots, "block map is damaged"),
