@@ -58,7 +58,7 @@ A star marks one that was open.
 
 | Script | Promise | | Now |
 |---|---|---|---|
-| older-image-is-unchecked | No changed block of an image is served | ported | Its clones may be served, since their folders have the digest. The changed blocks must then fail |
+| older-image-is-unchecked | No changed block of an image is served | ported | Its clones are no longer refused at the handshake, since their folders have the digest. No read of the changed blocks may succeed |
 | older-clone-loses-digest, bytes-past-the-end-stop-disk, restore-reuses-image-name, restore-misses-change-on-nfs, late-upgrade-takes-new-image, repeated-upgrade-trusts-old-bitmap, upgrade-trusts-left-out-clone | | kept | |
 | upgrade-trusts-clone-without-a-past* | P53 | ported | The folder is removed. It passes |
 | upgrade-trusts-clone-without-redo-log | P53 | deleted | It is the one above with `CONTROL=1` |

@@ -55,9 +55,13 @@ impl Log {
 
     /// No job drops the segment that batches go to, so this lets its room be freed.
     pub fn leave_segment(&mut self) {
-        if matches!(self.next, Next::After(last) if last.bytes().end >= WORTH_FREEING_BYTES) {
+        if self.is_worth_leaving() {
             self.next = Next::NewSegment;
         }
+    }
+
+    pub fn is_worth_leaving(&self) -> bool {
+        matches!(self.next, Next::After(last) if last.bytes().end >= WORTH_FREEING_BYTES)
     }
 
     fn place(&self, draft: &Draft) -> Result<Preamble> {

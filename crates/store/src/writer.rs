@@ -42,6 +42,8 @@ pub struct Writer {
     log: Log,
     job: Weak<Ticket>,
     last_chore: Chore,
+    /// Only the next round of [`Writer::make_room`] can drop that segment.
+    last_round_left_segment: bool,
     /// The snapshot of a revert that has yet to be written.
     reverting_to: Option<View>,
     /// What the job's commit was writing after this position when it met a full array.
@@ -55,6 +57,7 @@ impl Writer {
             log: Log::new(epoch, settings),
             job: Weak::new(),
             last_chore: Chore::Fingerprint,
+            last_round_left_segment: false,
             reverting_to: None,
             unfinished_commit: None,
         }
@@ -176,9 +179,14 @@ impl Writer {
     /// another would gain nothing.
     pub fn make_room(&mut self, counted: Position) -> Option<Job> {
         let settings = Settings { slack_bytes: 0, ..self.log.settings };
-        let may_gain =
-            self.view.position() != self.view.checkpoint() || is_cleaning_due(&self.view.0.checkpoint, &settings);
-        may_gain.then(|| self.start(Chore::Clean, counted, settings))?.inspect(|_| self.log.leave_segment())
+        let may_gain = self.view.position() != self.view.checkpoint()
+            || is_cleaning_due(&self.view.0.checkpoint, &settings)
+            || self.log.is_worth_leaving()
+            || self.last_round_left_segment;
+        let job = may_gain.then(|| self.start(Chore::Clean, counted, settings))??;
+        self.last_round_left_segment = self.log.is_worth_leaving();
+        self.log.leave_segment();
+        Some(job)
     }
 
     fn start(&mut self, chore: Chore, counted: Position, settings: Settings) -> Option<Job> {
