@@ -33,6 +33,6 @@ The sweep found no wrong data. Porting the older, hand-picked tests found three 
 
 | Found | Cause | Fix |
 |---|---|---|
-| With 12 MiB free, a plain disk stopped logging for good. A drained one kept up to 64 MiB of segments | No job may drop the segment that batches go to | A plain disk's checkpoint, and cleaning on a full array, begin a new segment once the open one has 1 MiB |
+| With 12 MiB free, a plain disk stopped logging for good. A drained one kept up to 64 MiB of segments | No job may drop the segment that batches go to. And a failed batch kept its place in the pacer, so upkeep got no turn | A plain disk's checkpoint, and cleaning on a full array, begin a new segment once the open one has 1 MiB. A failed batch gives its place up |
 | A drain succeeded on a volume that had gone back | With nothing to write, nothing was read | A drain reads its position and a block of the last write-back |
 | Reads failed on a bad block, and `status` said nothing | Only failed requests to the array were reported | A failed read shows for ten minutes |

@@ -189,7 +189,7 @@ impl Logger<'_> {
 
     async fn batch(&mut self, writer: &mut Writer) -> Option<()> {
         let (disk, since) = (self.disk, self.owner(|owner| Some(owner.log.oldest()?.since))??);
-        let (array, _under_way) = (Array::for_writes_since(disk, since), disk.batch_under_way(since));
+        let (array, under_way) = (Array::for_writes_since(disk, since), disk.batch_under_way(since));
         let is_flood = self.owner(|owner| {
             owner.log.cuts() > 1 || disk.admission.borrow().wants_logged(&disk.memory, || 2 * owner.log.bytes())
         })?;
@@ -207,6 +207,8 @@ impl Logger<'_> {
         let fits =
             disk.is_leaving() || blocks.is_empty() || self.room.take(disk, (blocks.len() * BLOCK_BYTES) as u64).await;
         let written = if fits { writer.append(&array, &batch).await } else { Err(Error::Full) };
+        // While a failed batch waits for its next try, it must not hold up the upkeep that would make room for it.
+        drop(under_way);
         if self.raise(written, Some(batch.sequence)).await? {
             self.owner(|owner| owner.logged_at = disk.io.now())?;
             disk.admission.borrow_mut().logged(bytes);
