@@ -23,7 +23,6 @@ One sentence stands for `log`'s 66 unit tests. `disk` has eight.
 | `lost-headers-undo-written-back-writes` | It closes a bug that lost data, and says "right or unreadable". It only demands that the read differs from the older pattern, so zeros, a mix or a hang pass. The volume is compared exactly |
 | `slow-copy-restores-zeros` | It closes another. A failed restore is now skipped, so it passes if all six fail, for any reason |
 | `every_planted_bug_is_found` | It searches 10,000 seeds, and the real code is tested on 1,000. Only tested seeds used to count |
-| `older-image-is-unchecked` | Its row says that changed blocks must fail. A read that hangs now passes too |
 | `a_writer_that_outruns…` | It failed once writes were read back, and its limit rose from 42 to 44 s. Only a comment gives the reason |
 
 ## Weaker and disclosed
@@ -36,6 +35,7 @@ One sentence stands for `log`'s 66 unit tests. `disk` has eight.
 | `holed-mirror-beats-owner` | The cut between the writes is gone, and the owner may log before the recovery. It no longer sets its bug's scene. The planted `AppendWithGaps` guards the rule that replaces it (S1) |
 | `etcd_restored…` | P49 was weakened after the check failed. The design didn't list it |
 | `copied-etcd-serves-old-data`, `dirty-owner-reads-beside-second-etcd`, `paused-owner-believes-old-etcd` | A read that hangs for any reason passes. `etcds-side-by-side` does better, and demands an answer in the end |
+| `older-image-is-unchecked` | A clone had to be refused with advice. A read that hangs now passes |
 | `the_export_fills_up` | It failed with 8 MiB freed, and now frees 512 |
 | `a_write_back_that_meets_another_mount…` | The test itself carries the newer folder back |
 | `an_arrays_own_jitter…` | It no longer demands a busy array, but compares rates |
