@@ -1,8 +1,8 @@
 //! Keeping a reader of a disk's plain name from reaching the next disk of that name (R33).
 //!
 //! A writer can't, since its token ends with its disk. But a reader has no attachment, and QEMU reconnects by name. So
-//! a removed disk's name goes to other content only on the operator's word. A restore needs none: it puts a snapshot of
-//! the disk in the disk's place.
+//! a removed disk's name goes to other content only on the operator's word. A restore under the disk's own name needs
+//! none: it puts a snapshot of the disk in the disk's place.
 //!
 //! The memory is a key in etcd, which the swap that removes the disk also writes. It needs no room on the array.
 //! The array gets a copy afterwards, which counts wherever etcd has no such key.

@@ -16,6 +16,7 @@ pub(crate) mod rescue;
 mod room;
 pub(crate) mod steward;
 pub(crate) mod stored;
+mod strays;
 pub(crate) mod takeover;
 mod tidy;
 pub(crate) mod witness;

@@ -2,6 +2,7 @@
 
 use super::array::{Array, Patient};
 use super::inherit::{Inheritance, inherit};
+use super::strays;
 use super::witness::{read_entry, read_head};
 use crate::interface::command::{CommandError, Prospect, Trouble};
 use crate::interface::head::{Head, Tenure};
@@ -88,5 +89,11 @@ pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Res
     if planted!(ReopenTakesBase) {
         return Ok(Inheritance::of(prospect.head.base));
     }
-    Ok(Inheritance::of(prospect.position))
+    // Only what has counted is written back (S13), and a mere loss of the holders takes none of that.
+    let mut log = Inheritance::of(prospect.position);
+    if prospect.witnessed.is_some() || prospect.lost.is_some() {
+        let view = View::open(&Salvage(&Patient(array)), &disk.pages, disk.id(), log.mark).await?;
+        log.pieces = strays::overwriting_log(disk, &view).await?;
+    }
+    Ok(log)
 }

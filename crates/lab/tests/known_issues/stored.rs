@@ -16,4 +16,9 @@ scripts! {
     slow_copy_restores_zeros, [], Fixed;
     restore_misses_change_on_nfs, [Qemu], Fixed;
     repeated_upgrade_trusts_old_bitmap, [], Fixed;
+    reopen_leaves_given_up_writes_on_volume, [], Fixed;
+    repeated_backup_has_two_heads, [], Fixed;
+    restore_takes_another_disks_name, [], Fixed;
+    unchanged_block_hides_old_volume, [], Fixed;
+    reopen_leaves_given_up_writes_on_clone, [], Fixed;
 }

@@ -36,7 +36,7 @@ pub(super) async fn write_back<I: Io>(output: &Output<'_, I>, view: &View, home:
     let (files, volume, layers) = (output.files, &home.volume, &view.0.checkpoint.layers);
     let replaced = layers.iter().take_while(|layer| layer.is_at_home).count()..layers.len();
     let map = Map::of_layers(&layers[replaced.clone()], &view.0.map.cache);
-    let earlier = earlier_sample(files, view).await;
+    let earlier = earlier_samples(files, view, 1).await;
     compare(files, volume, earlier.as_slice()).await?;
 
     let entries = layers[replaced.clone()].iter().map(|layer| layer.entries).sum();
@@ -115,25 +115,27 @@ async fn segments_that_fit<I: Io>(
     Ok(Some(fitting.collect()))
 }
 
-/// Fails if the folder lacks the view's position now, or its home volume a block of the last write-back (D2, D13). So
+/// Fails if the folder lacks the view's position now, or its home volume a sample of the last write-backs (D2, D13). So
 /// it may also fail for a view that is no longer the newest.
 pub async fn confirm(io: &impl Io, view: &View) -> Result<()> {
     let files = view.files(io, Purpose::Logging);
     crate::batch::confirm(files, view.position(), false).await?;
     let Some(volume) = view.home() else { return Ok(()) };
-    compare(files, volume, earlier_sample(files, view).await.as_slice()).await
+    compare(files, volume, &earlier_samples(files, view, LISTED_SAMPLES).await).await
 }
 
-/// A block of the pass before that hasn't been written since. It shows a volume that has gone back.
-async fn earlier_sample(files: Files<'_, impl Io>, view: &View) -> Option<Extent> {
-    let map = Map::of_layers(&view.0.checkpoint.layers, &view.0.map.cache);
+/// Blocks of earlier passes that haven't been written since, newest first. They show a volume that has gone back,
+/// unless they had the same content then.
+async fn earlier_samples(files: Files<'_, impl Io>, view: &View, count: usize) -> Vec<Extent> {
+    let (map, mut samples) = (Map::of_layers(&view.0.checkpoint.layers, &view.0.map.cache), Vec::new());
     for address in view.0.checkpoint.home_samples.iter().take(LISTED_SAMPLES) {
         let extent = map.locate(files, *address..address.saturating_add(1)).await.pop();
-        if let Some(extent) = extent.filter(|extent| extent.content.is_at_home()) {
-            return Some(extent);
+        samples.extend(extent.filter(|extent| extent.content.is_at_home()));
+        if samples.len() == count {
+            break;
         }
     }
-    None
+    samples
 }
 
 async fn compare(files: Files<'_, impl Io>, volume: &Volume, samples: &[Extent]) -> Result<()> {

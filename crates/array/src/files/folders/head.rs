@@ -55,7 +55,10 @@ pub(super) fn read(disk: &Place) -> io::Result<HeadName> {
     Err(io::Error::other(match listed.len() {
         0 => "its subfolder `head` is empty".into(),
         1 => "its head keeps changing".into(),
-        count => format!("its subfolder `head` has {count} heads, as when a copy was laid over the folder"),
+        count => format!(
+            "its subfolder `head` has {count} heads, as when a copy was laid over the folder; copy it again \
+             into an empty place, or remove all but the newest of them"
+        ),
     }))
 }
 

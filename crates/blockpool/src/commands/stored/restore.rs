@@ -6,6 +6,7 @@
 use super::BLOCK;
 use super::backup::FromFolder;
 use super::disk::{Source, StoredDisk, Tolerance};
+use crate::commands::disk_names::Heir;
 use crate::commands::folders::{CheckedImage, NewFolder, Storage};
 use crate::commands::image_names::UsedName;
 use crate::commands::limits::{KEPT_NAME_CHARS, check_name, check_size};
@@ -39,6 +40,9 @@ pub async fn restore_disk(operator: &Operator, restore: &Restore) -> Result<()> 
         Some(image) => claims.take_for_clone(name, &claim, image).await?,
         None => claims.take(name, &claim).await?,
     };
+    if *name != restore.name {
+        operator.ensure_no_reader_awaits(&claimed, Heir::New).await?;
+    }
     let copy = async { copy(operator, restore, &disk, &claimed, image).await.with_context(cant_restore) };
     let (description, head) = claims.or_undo(&claimed, copy).await?;
     operator.publish_disk(&claimed, &description, head).await?;
