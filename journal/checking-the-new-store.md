@@ -16,9 +16,25 @@ Its earlier results are in [checks-of-the-redo-log.md](checks-of-the-redo-log.md
 
 ## What it found
 
-All plays were on debug builds that changed from hour to hour, on 32 cores with a load of 70 to 250.
+All plays were on debug builds that changed meanwhile, on 32 cores with a load of 70 to 250.
 
-RESULTS
+Every episode was played with seed 2001, and all but the three largest with seed 2002. That gave each two of the six combinations of back end and N.
+With replays and CI's selection there were 254 plays, over 2,200 faults and 2.4 million answered requests. No acknowledged write was lost against a promise.
+
+| Episode | Promise | Defect | Replay |
+|---|---|---|---|
+| `delays`, and others | P3 | A plain disk's drain waited for a moment with nothing left to write back, which never came under load | held |
+| `too_few_hosts`, `partitions` | P1 | With too few peers, writes that a rescue file had carried were acknowledged | held |
+| `etcd_restored…` | P49, **P4, P6** | A restored etcd gave a live clone's name to a new disk, whose zeros the clone's readers then got | held |
+| `etcd_lost_after_killed_deletes` | P37, P51 | The manifest outlived the folder, so `recover` brought back a disk that waited for ever | held |
+| `rollback_volume` | P3, P12 | A busy guest overwrote all four samples, and a drain succeeded on a volume that had gone back | held |
+| `shutdown_amid_moves` | P43 | One client kept a stopping host from rescuing any disk | Narrowed. A disk whose client stayed still needed a reopen, in 1 play of 2 |
+| `power_cut`, and others | P37 | The parts of a long read kept their buffers while the rest waited for them, so the folder hung | held |
+| `trims_in_turns` | P55 | A write-back made the futures of all its discards at once | held |
+| `trims_in_turns` | P3 | A drain waits for tens of thousands of single discards, at about 170 a second on the slow mount | Still broken at 232a5084 |
+| `two_programs` | P3 | A plain disk that changes its owner every second is never drained, probably since each takeover begins the pass again | Still broken at f338185a |
+
+Each fix was replayed once or twice, which proves little for a race.
 
 The check itself was wrong five times. Twice it put a whole copy of the array back, and so set back a head that upkeep had renamed meanwhile. It ran `disk check --from` on the stand-in's thin clones,
 which are not plain files. A second disk on the same host filled the buffers in `truthful_lists`. And the crowd's guests lacked an import.
@@ -30,14 +46,14 @@ One play each with seed 1, unless the last column says otherwise. The first colu
 | Noticed before | Bug now | Episode | Broke |
 |---|---|---|---|
 | `CommitWithoutPeers` | The same | `stale_owner` | P4. In `too_few_peers` the guests only got stuck |
-| `CommitOnOnePeer` | The same | `stale_owner` | ONEPEER. In `too_few_peers` the guests only got stuck |
+| `CommitOnOnePeer` | The same | `partitions` | P4. `stale_owner` missed it, and in `too_few_peers` the guests only got stuck |
 | `MergeOntoCommitted` | The same | `crashes` | P4 |
 | `MarkBeforeDestage`, `MarkPastOverwritten` | `ForgetBeforeFlush` | `crashes` | P2, P4 |
 | `PeerLetsGo`, `PeerTrustsAnyRecord` | `PeerForgetsAll` | `crashes` | P2, P4 |
 | `DropWithoutCopy`, `SealLastSegmentOnly`, `GiveUpSealing` | `CloseWithLog` | `orderly` | P4, P43 |
 | `NoLease` | `ReadWithoutLease` | `stale_owner` | P4, P5 |
-| `SealSkipsLease` | The same | `stale_owner` | SEAL |
-| `SwapBeforeCopy` | `RenameBeforeCopy` | `restless_restarts`, `full_buffers` | RENAME |
+| `SealSkipsLease` | The same | `stale_owner` | P4, in 1 play of 2 |
+| `SwapBeforeCopy` | `RenameBeforeCopy` | `restless_restarts`, `full_buffers` | **Nothing. Torture did notice the old bug,** so only the simulator covers this now |
 | `NoFence`, `SessionNotRecorded`, `ApplyBeforeFence` | `HomeWithoutFence` | `late_write_back` | P3, P7, in 2 plays of 2 |
 | `NoFlush` | `HomeNotFlushed` | `delays` | P3, P18 |
 | `LoggedWithoutFlush`, `FlushDoesNotWait` | `BatchNotFlushed` | `power_cut` | Only P37: the disk was not served |
