@@ -18,7 +18,8 @@ Its earlier results are in [checks-of-the-redo-log.md](checks-of-the-redo-log.md
 
 All plays were on debug builds that changed meanwhile, on 32 cores with a load of 70 to 250.
 
-Every episode was played with seed 2001, and all but the three largest with seed 2002. That gave each two of the six combinations of back end and N.
+Every episode was played with seed 2001, and all but the three largest with seed 2002. `trims_all_over` got no verdict, since its programs were deleted near its end.
+That gave most episodes two of the six combinations of back end and N.
 With replays and CI's selection there were 254 plays, over 2,200 faults and 2.4 million answered requests. No acknowledged write was lost against a promise.
 
 | Episode | Promise | Defect | Replay |
