@@ -29,10 +29,11 @@ That includes the head, the volume, the image, its index and the manifests. A sa
 One run played 1,343 harms on four disks. `export` refused 503 and gave the right disk for all others. `check` failed for those 503, and for 395 more that had cost nothing yet.
 The rest hit bytes that nothing needs. The four sweeps took 19 to 27 s each, side by side on a busy machine.
 
-The sweep found no wrong data. Porting the older, hand-picked tests found three gaps that the simulator could not show:
+The sweep found no wrong data. It found the last of these gaps, and the older, hand-picked tests found the others:
 
 | Found | Cause | Fix |
 |---|---|---|
 | With 12 MiB free, a plain disk stopped logging for good. A drained one kept up to 64 MiB of segments | No job may drop the segment that batches go to. And a failed batch kept its place in the pacer, so upkeep got no turn | A plain disk's checkpoint, and cleaning on a full array, begin a new segment once the open one has 1 MiB. A failed batch gives its place up |
 | A drain succeeded on a volume that had gone back | With nothing to write, nothing was read | A drain reads its position and a block of the last write-back |
 | Reads failed on a bad block, and `status` said nothing | Only failed requests to the array were reported | A failed read shows for ten minutes |
+| The damaged last block of a disk that ends inside it could never be written again | Every write of it is partial, and needed its old content | A write up to the disk's end does without |

@@ -34,7 +34,7 @@ What became of each test of damage, rollbacks, space, restores and upgrades. New
 | `restoring::a_disk_whose_manifest_is_damaged_or_gone…` | It can be restored | ported | By `--identity`. It now keeps its settings |
 | `restoring::a_clone_is_restored_on_no_other_image…` | No wrong image | ported | Without its last part, since the digest is in the folder and no manifest can lack it |
 | `restoring::a_disk_is_not_restored_from_a_volume_that_is_not_its_own`, `a_volume_that_is_cut_short_or_still_changes…` | No wrong volume | ported | `a_disk_is_not_restored_from_a_volume_that_is_older…` |
-| `restoring::a_restored_disk_gets_nothing_of_an_earlier_disk…` | No other disk of that name | ported | With `--identity`, a damaged manifest is no longer a reason to refuse |
+| `restoring::a_restored_disk_gets_nothing_of_an_earlier_disk…` | No other disk of that name | ported | The earlier disk is hidden while the later one is made. With `--identity`, a damaged manifest is no longer a reason to refuse |
 | `restoring::a_link_in_a_snapshot…` | Today's LUN is not taken | ported | Its fingerprints may be what refuses it |
 | `restoring::adoption_refuses…`, `adopting_a_disk_leaves_the_redo_log_of_a_copy…` | An adoption takes and removes nothing that is claimed | ported | `adoption_refuses…`, with folders |
 | `restoring::status_never_advises…` | The right advice | ported | The real commands are killed |

@@ -95,10 +95,6 @@ impl Writer {
         if self.view.position() == self.view.checkpoint() {
             return Ok(self.view.clone());
         }
-        // Write-back can then drop all that it has copied.
-        if self.view.home().is_some() {
-            self.log.leave_segment();
-        }
         let checkpoint = self.with_tail(io, self.last_checkpoint(), self.frozen_layers()).await?;
         self.write_checkpoint(io, checkpoint, self.view.sequence()).await
     }
@@ -273,6 +269,10 @@ impl Writer {
     }
 
     async fn write_checkpoint(&mut self, io: &impl Io, checkpoint: Checkpoint, sequence: u64) -> Result<View> {
+        // Write-back can then drop all that it has copied.
+        if self.view.home().is_some() {
+            self.log.leave_segment();
+        }
         let new_files = self.new_files(&checkpoint);
         let header = Header { sequence, trail: vec![self.view.position()], body: Body::Checkpoint(checkpoint.into()) };
         self.write(io, Draft::new(header, Vec::new(), new_files)).await

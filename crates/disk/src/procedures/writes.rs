@@ -114,6 +114,12 @@ fn gather(disk: &Disk, owner: &mut Owner, id: ConnectionId, connection: &mut Con
             Some((_, Some(block))) => Some(block),
             Some((addr, None)) => match owner.bases.get(&addr) {
                 Some(Base::Loaded(block)) => Some(block.clone()),
+                // No other write could mend the last block of a disk that ends inside it (D1).
+                Some(Base::Unreadable)
+                    if owner.view().is_some_and(|view| write.covers_last(addr, view.description().size_bytes)) =>
+                {
+                    Some(Block::ZERO)
+                }
                 Some(Base::Unreadable) => {
                     disk.io.reply(RequestId { connection: id, cookie: write.cookie }, Reply::Failed);
                     owner.bases.remove(&addr);

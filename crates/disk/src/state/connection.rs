@@ -85,6 +85,11 @@ impl Write {
         self.partial_blocks().find(|addr| *addr == self.rest.start)
     }
 
+    /// Whether it replaces all that a disk of this size has of the block.
+    pub fn covers_last(&self, addr: BlockAddr, size_bytes: u64) -> bool {
+        self.bytes.start <= addr * BLOCK && self.bytes.end == size_bytes
+    }
+
     /// Takes the next block, or the next run of zeros. `base` must be given if it is needed.
     pub fn take_next(&mut self, base: Option<&Block>) -> (BlockRange, Block) {
         assert_eq!(base.is_some(), self.needs_base().is_some());

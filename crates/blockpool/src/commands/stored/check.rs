@@ -8,6 +8,7 @@ use anyhow::{Result, bail};
 use blockpool_block::{BlockRange, ImageId, Map};
 use serde::Serialize;
 use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 use std::fmt;
 
 /// A line of text names no more ranges or files than this.
@@ -66,8 +67,8 @@ async fn check(source: Source<'_>, disk: &StoredDisk, images: &mut Images) -> Re
     };
     let (mut report, home) = (blockpool_store::check(&disk.storage, view).await?, disk.description.home.as_ref());
     if let Some((origin, image)) = disk.description.origin.as_ref().zip(source.image_of(disk).await?) {
-        if !images.contains_key(&origin.id) {
-            images.insert(origin.id, image.bad_blocks().await);
+        if let Entry::Vacant(unread) = images.entry(origin.id) {
+            unread.insert(image.bad_blocks().await);
         }
         let unreadable = unreadable_in_image(&disk.storage, view, &images[&origin.id]).await;
         report.damaged_files.extend((!images[&origin.id].is_empty()).then(|| origin.volume.name.clone()));

@@ -2,6 +2,7 @@
 //!
 //! Each of them holds a whole disk, so the bitmaps that that version kept of its clones are not needed, or trusted (D14).
 
+use super::first_daemons::{ensure_old_daemons_have_ended, if_there};
 use crate::commands::claims::AlreadyExists;
 use crate::commands::disk_names::Heir;
 use crate::commands::folders::make_folder;
@@ -16,7 +17,6 @@ use futures::{StreamExt, stream};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use std::fs;
-use std::io::{self, ErrorKind};
 use std::path::Path;
 
 /// It held the bitmaps.
@@ -77,25 +77,6 @@ pub async fn upgrade_first_version(operator: &Operator, file: &Path) -> Result<(
     if_there(fs::remove_file(&metadata), &metadata).map(drop)
 }
 
-/// A daemon of 0.1.0 outlives its records, and no later version can fence it (R33). Each of its sessions is a folder with
-/// the file `holder`, and it writes to the file `fenced` there when it stops.
-pub async fn ensure_old_daemons_have_ended(operator: &Operator) -> Result<()> {
-    let Some(sessions) = operator.folder.as_ref().map(|folder| folder.join(".sessions")) else { return Ok(()) };
-    operator.array.probe().await?;
-    for session in if_there(fs::read_dir(&sessions), &sessions)?.into_iter().flatten() {
-        let folder = session?.path();
-        let Some(holder) = if_there(fs::read_to_string(folder.join("holder")), &folder)? else { continue };
-        ensure!(
-            if_there(fs::read(folder.join("fenced")), &folder)?.is_some_and(|mark| !mark.is_empty()),
-            "version 0.1.0 may still run on {}, and write to the volumes; stop it there, or if that host has been off \
-             or rebooted since it last ran, remove {}",
-            holder.lines().next().unwrap_or("some host"),
-            folder.display()
-        );
-    }
-    Ok(())
-}
-
 fn read_old_cluster(file: &Path) -> Result<(Vec<OldImage>, Vec<OldRecord>)> {
     let (mut images, mut disks, mut named_disks) = (Vec::new(), Vec::new(), 0);
     for value in serde_json::Deserializer::from_slice(&fs::read(file)?).into_iter() {
@@ -113,13 +94,6 @@ fn read_old_cluster(file: &Path) -> Result<(Vec<OldImage>, Vec<OldRecord>)> {
         ensure!(is_clean, "disk {volume} was not drained, so its volume may lack writes");
     }
     Ok((images, disks))
-}
-
-fn if_there<T>(found: io::Result<T>, path: &Path) -> Result<Option<T>> {
-    match found {
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
-        found => found.map(Some).with_context(|| format!("can't read {}", path.display())),
-    }
 }
 
 async fn adopt(operator: &Operator, old: &OldRecord, command: &str) -> Result<()> {

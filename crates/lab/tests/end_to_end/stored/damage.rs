@@ -151,3 +151,16 @@ fn a_batch_that_a_guest_has_made_is_never_served() {
     cluster.reopen_damaged("victim");
     assert_same("the disk", &cluster.connect(0, "victim").read(0, MIB), &[0; MIB]);
 }
+
+#[test]
+fn a_bad_last_block_that_is_not_whole_is_mended_by_writing_it() {
+    let (cluster, content) = (on_files(), random_bytes(1, BLOCK + 512));
+    cluster.ok(&format!("disk create vm --size {}", content.len()));
+    write_and_drain(&cluster, "vm", &content);
+    flip(cluster.volumes_dir().join("vm"), BLOCK);
+    empty_caches(&cluster);
+    let mut guest = cluster.start_guest(0, "vm");
+    assert_eq!(unreadable(&mut guest, &content), [1]);
+    guest.write(BLOCK, &content[BLOCK..]);
+    cluster.assert_holds(1, "vm", &content);
+}

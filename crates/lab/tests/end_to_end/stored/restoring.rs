@@ -165,9 +165,14 @@ fn a_restored_disk_gets_nothing_of_an_earlier_disk_of_its_name() {
     let cluster = on_files();
     cluster.ok("disk create vm1 --size 1MiB");
     write_and_drain(&cluster, "vm1", &[0xaa; MIB]);
+    let manifest = cluster.volumes_dir().join(format!("_manifest.{}.0", identity_of(&cluster, "vm1")));
+    let files = [(manifest, cluster.path("manifest")), (cluster.folder("vm1"), cluster.path("folder"))];
     forget_all(&cluster);
     fs::remove_file(cluster.volumes_dir().join("vm1")).unwrap();
+    // A backup that keeps old files has both disks.
+    files.iter().for_each(|(file, aside)| fs::rename(file, aside).unwrap());
     cluster.ok("disk create vm1 --size 1MiB");
+    files.iter().for_each(|(file, aside)| fs::rename(aside, file).unwrap());
     write_and_drain(&cluster, "vm1", &[0xbb; MIB]);
     let (flat, identity) = (snapshot(&cluster, "snapshot"), identity_of(&cluster, "vm1"));
     cluster.ok("disk delete vm1");
