@@ -41,7 +41,7 @@ What became of each test of damage, rollbacks, space, restores and upgrades. New
 | `space::overwrites_of_more_than_the_arrays_free_space…` | No disk waits for its own room | ported | On both layouts |
 | `space::overwrites_that_fit_the_reserve…`, `storage_that_cannot_allocate…` | P28 | ported | `on_a_full_array…`, for the reworded P28: a drain waits for room |
 | `space::without_hole_punching…`, `a_disk_that_has_moved_between_bursts…` | Space is given back | ported | They measure the folder and the volume together |
-| `direct_writes::a_stream_of_new_data…` (two) | New data is written once | ported | In `costs.rs`, for layered disks. A plain disk writes it twice |
+| `direct_writes::a_stream_of_new_data…` (two) | New data is written once | ported | In `costs.rs`, for layered disks. A plain disk writes it twice. Both fail since every write is read back: reads are 0.15 of the ops, and the limit is 0.1 |
 | `direct_writes::new_data_is_still_written_directly_after_mkfs…` | Trims cost nothing later | ported | `a_disk_that_mkfs_has_trimmed…` measures space |
 | `direct_writes::a_direct_write_that_a_power_cut…` | A lost write never shows | ported | `a_write_that_a_power_cut_kept…` |
 | `direct_writes::a_linked_clone_boots…` | No more reads | ported | Layered against plain |

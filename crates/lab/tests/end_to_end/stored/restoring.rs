@@ -174,12 +174,13 @@ fn a_restored_disk_gets_nothing_of_an_earlier_disk_of_its_name() {
     cluster.ok("disk create vm1 --size 1MiB");
     files.iter().for_each(|(file, aside)| fs::rename(aside, file).unwrap());
     write_and_drain(&cluster, "vm1", &[0xbb; MIB]);
+    assert_same("the disk whose volume has the name", &cluster.exported("vm1"), &[0xbb; MIB]);
     let (flat, identity) = (snapshot(&cluster, "snapshot"), identity_of(&cluster, "vm1"));
     cluster.ok("disk delete vm1");
 
     assert!(cluster.fails(&format!("disk restore vm1 --from {flat}")).contains(&identity));
-    cluster.ok(&format!("disk restore vm1 --from {flat} --identity {identity}"));
-    cluster.assert_holds(1, "vm1", &[0xbb; MIB]);
+    cluster.ok(&format!("disk restore vm1 --from {flat} --as second --identity {identity}"));
+    cluster.assert_holds(1, "second", &[0xbb; MIB]);
 
     // A damaged manifest doesn't leave the earlier disk as the only one.
     fs::write(format!("{flat}/_manifest.{identity}.0"), "").unwrap();
