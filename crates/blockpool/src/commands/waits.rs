@@ -94,7 +94,10 @@ impl Wait {
             Trouble::WentBack { .. } => {
                 format!("check that every host has the right array mounted, or put the newer files back; {reopen}")
             }
-            Trouble::Damaged(_) => format!("put the right files back, and the disk goes on by itself; {reopen}"),
+            Trouble::Damaged(_) => format!(
+                "put the right files back, and the disk goes on by itself; {reopen}; or write the blocks again that \
+                 `blockpool disk check {disk}` lists"
+            ),
             Trouble::NoFolder => "check that every host has the right array mounted, or put back the folder that \
                                   `blockpool disk list --json` names"
                 .into(),

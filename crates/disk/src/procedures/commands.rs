@@ -123,7 +123,7 @@ async fn check_not_served_elsewhere(disk: &Disk) -> Result<Head> {
 async fn own(disk: &Disk) -> Result<Head> {
     let head = check_not_served_elsewhere(disk).await?;
     let is_serving = disk.state().serving().is_some_and(|owner| owner.head == head);
-    if is_serving { Ok(head) } else { insist(disk, Aim::Open).await }
+    if is_serving { Ok(head) } else { insist(disk, Aim::Own { silent: head.owner() }).await }
 }
 
 fn is_swept(state: &State) -> bool {
@@ -152,7 +152,7 @@ async fn drain(disk: &Disk) -> Result<Head> {
             return Ok(head);
         }
         // A client has left a write behind that may wait for a dead peer. A takeover commits it.
-        insist(disk, Aim::Open).await?;
+        insist(disk, Aim::Own { silent: None }).await?;
     }
 }
 

@@ -93,6 +93,10 @@ fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandErro
     };
     let tenure = match aim {
         Aim::Open => Wanted::Open,
+        Aim::Own { silent } => match head.owner() {
+            Some(owner) if owner != disk.io.me && Some(owner) != *silent => return Err(CommandError::OwnedBy(owner)),
+            _ => Wanted::Open,
+        },
         Aim::Close if state.has_writer() => return Ok(None),
         Aim::Close if state.serving().is_some_and(|owner| owner.head == *head && owner.is_logged()) => Wanted::Closed,
         Aim::Close => return Ok(None),

@@ -85,6 +85,10 @@ pub(crate) struct State {
 pub(crate) enum Aim {
     /// This host owns the disk, with the best peers that it can have.
     Open,
+    /// The same for a command, which takes the disk from no owner but the one that it has found silent (D8).
+    Own {
+        silent: Option<Incarnation>,
+    },
     /// It is closed, if this host has logged all of it.
     Close,
     Attach {

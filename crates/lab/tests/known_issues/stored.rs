@@ -21,4 +21,8 @@ scripts! {
     restore_takes_another_disks_name, [], Fixed;
     unchanged_block_hides_old_volume, [], Fixed;
     reopen_leaves_given_up_writes_on_clone, [], Fixed;
+    drain_hangs_up_on_new_writer, [], Fixed;
+    restore_from_own_array_ignores_etcd, [], Fixed;
+    bad_block_stops_export, [], Open("block 0 of the home volume");
+    bad_volume_block_advises_reopen, [], Open("was misled: 1");
 }

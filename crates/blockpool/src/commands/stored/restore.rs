@@ -5,7 +5,7 @@
 
 use super::BLOCK;
 use super::backup::FromFolder;
-use super::disk::{Source, StoredDisk, Tolerance};
+use super::disk::{self, Source, StoredDisk, Tolerance};
 use crate::commands::disk_names::Heir;
 use crate::commands::folders::{CheckedImage, NewFolder, Storage};
 use crate::commands::image_names::UsedName;
@@ -30,6 +30,17 @@ pub async fn restore_disk(operator: &Operator, restore: &Restore) -> Result<()> 
     let (source, cant_restore) = (Source::Folder(&restore.from), || format!("can't restore {}", restore.name));
     check_name(name)?;
     let disk = source.open(&restore.name, restore.tolerance).await.with_context(cant_restore)?;
+    if let disk::Content::Folder(head, view) = &disk.content
+        && !restore.tolerance.allows_older
+        && let Ok(heads) = operator.heads_of(view.disk()).await
+        && heads.on_array.as_ref() == Some(head)
+        && heads.current().is_none()
+    {
+        bail!(
+            "{}: the array has gone back to this state; to restore it all the same, add --allow-older",
+            cant_restore()
+        );
+    }
     check_size(disk.description.size_bytes)?;
     operator.ensure_enough_hosts().await?;
     operator.ensure_is_no_left_out_name(name).await?;
