@@ -25,6 +25,10 @@ The first plan was to open each closed disk and see, at an op or two for each. I
 `handle_leave` closes all connections at once. But a daemon that can't end has always served its guests meanwhile, so after a signal it first *lingers*: until etcd and the array answer and none of its logs is stuck, or its guests have gone.
 The first version only put leaving off. One guest then kept all of a host's disks from being rescued, and six of eight needed a reopen after the power went. A lingering host now closes or rescues each disk that no guest can write to.
 
+That still left a disk waiting in the check's `shutdown_amid_moves`, seed 2001. Its guest stayed connected, and its peer lingered for another guest. So that peer never said that it was leaving, and the owner served until the power went.
+Now a peer says that it lingers, and an owner that lingers too takes that for leaving. The price is that a guest which still runs there waits until etcd is back, as it did already if the peer had no guests.
+An owner that has not been told to stop ignores it, so its guests go on (P44). The test is `known_issues/lingering-hosts-need-reopen`.
+
 ## Memory
 
 P55 allows a daemon of 512 MiB to take 560. Peaks are in MiB.

@@ -134,7 +134,8 @@ pub(crate) fn handle_heartbeat(table: &Table, owner: Incarnation, beat: Heartbea
     shared.pacer.borrow_mut().idle.hear(shared.io.now(), beat.idle);
     shared.pacer.borrow_mut().late_shares.insert(owner, beat.late_share);
     let reply = shared.accounts.borrow_mut().lease(&shared.io, &shared.memory, owner, &beat);
-    shared.io.send(owner, Message::HeartbeatReply(HeartbeatReply { is_leaving: shared.is_leaving(), ..reply }));
+    let (is_leaving, is_lingering) = (shared.is_leaving(), shared.is_lingering.get());
+    shared.io.send(owner, Message::HeartbeatReply(HeartbeatReply { is_leaving, is_lingering, ..reply }));
 }
 
 /// What the peer has revoked is sealed before its lease is trusted (S5).
@@ -164,6 +165,8 @@ pub(crate) fn handle_reply(table: &Table, peer: Incarnation, reply: HeartbeatRep
     }
     let peers = &mut *shared.peers.borrow_mut();
     peers.detector.answered(now, peer, Some(reply.asked_at.min(now)));
-    peers.handle_report(peer, Report { room_bytes: reply.room_bytes, is_leaving: reply.is_leaving });
+    // Two hosts that have both been told to stop would otherwise keep each other's disks open until the power goes.
+    let is_leaving = reply.is_leaving || reply.is_lingering && shared.is_lingering.get();
+    peers.handle_report(peer, Report { room_bytes: reply.room_bytes, is_leaving });
     shared.leased.notify();
 }

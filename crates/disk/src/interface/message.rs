@@ -145,6 +145,8 @@ pub struct HeartbeatReply {
     /// How much more the peer could mirror within its limit.
     pub room_bytes: u64,
     pub is_leaving: bool,
+    /// It has been told to stop, and has stayed for its own guests.
+    pub is_lingering: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

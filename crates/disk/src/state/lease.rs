@@ -139,6 +139,7 @@ impl Accounts {
             credit,
             room_bytes: memory.mirror_room_bytes() as u64,
             is_leaving: false,
+            is_lingering: false,
         }
     }
 

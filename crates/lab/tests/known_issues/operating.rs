@@ -53,6 +53,8 @@ scripts! {
     last_hosts_flag_stops_disk, [Fuse], Fixed;
     reopen_advises_removing_sound_file, [], Fixed;
     open_connection_needs_reopen, [], Fixed;
+    lingering_hosts_need_reopen, [], Fixed;
+    long_read_hangs_reopen, [], Fixed;
     held_back_lun_claims_a_loss, [], Fixed;
     lun_trim_stalls_writes, [LoopDevices], Fixed;
     blind_reopen_drops_posted_mark, [Fuse], Fixed;
