@@ -207,7 +207,8 @@ impl Writer {
             _ => {
                 let mut checkpoint = self.last_checkpoint();
                 prepared.apply(&mut checkpoint);
-                self.with_tail(io, checkpoint, 0).await?
+                let frozen = prepared.rest().map_or(0, |rest| rest.0.checkpoint.layers.len());
+                self.with_tail(io, checkpoint, frozen).await?
             }
         };
         let written = self.write_checkpoint(io, checkpoint.clone(), self.view.sequence()).await;
@@ -217,6 +218,17 @@ impl Writer {
         written?;
         self.end_job();
         Ok(self.view.clone())
+    }
+
+    /// The next round of an unfinished write-back. Call it right after the commit, since a later checkpoint may merge its
+    /// layer. It has only the first round's versions, which count (S13), so it ends however much is written meanwhile.
+    pub fn resume(&mut self, committed: &Prepared) -> Option<Job> {
+        let rest = committed.rest()?;
+        let is_in_place = self.view.0.checkpoint.layers.starts_with(&rest.0.checkpoint.layers);
+        assert!(is_in_place && self.job.strong_count() == 0, "the round before has just been committed");
+        let job = Job::new(Chore::WriteBack, rest, &self.log.numbers, self.log.settings);
+        self.job = Arc::downgrade(job.ticket());
+        Some(job)
     }
 
     /// The view that was just written is the first that decides about the job's files.

@@ -1,6 +1,7 @@
 //! Writes an owner's batches and checkpoints, one at a time (S3), and starts its upkeep.
 
 use super::array::{self, Array, Patient};
+use super::pass::Pass;
 use super::room::Room;
 use super::witness::look;
 use super::{bookkeeping, home};
@@ -42,8 +43,8 @@ pub(crate) fn start(disk: &Disk, epoch: Epoch) {
 }
 
 async fn run(disk: Disk, epoch: Epoch) {
-    let mut logger =
-        Logger { disk: &disk, epoch, backoff: Backoff::default(), room: Room::default(), job_through: None };
+    let pass = Pass::first_of(&disk, epoch);
+    let mut logger = Logger { disk: &disk, epoch, backoff: Backoff::default(), room: Room::default(), pass };
     let Some(mut writer) = logger.open().await else { return };
     loop {
         let done = match disk.when_due(|state| next_step(&disk, state, state.owner.as_ref()?)).await {
@@ -135,8 +136,8 @@ struct Logger<'a> {
     epoch: Epoch,
     backoff: Backoff,
     room: Room,
-    /// How far the checkpoint goes that the last job has worked on.
-    job_through: Option<u64>,
+    /// That of the last job.
+    pass: Pass,
 }
 
 impl Logger<'_> {
@@ -274,9 +275,12 @@ impl Logger<'_> {
         if planted!(NoUpkeep) {
             job = job.filter(|job| job.chore() != Chore::Clean);
         }
-        self.job_through = self.owner(|owner| owner.marks.as_ref()?.checkpointed())?;
-        let running = |job| Upkeep::Running { _task: self.disk.io.spawn(run_job(self.disk.clone(), self.epoch, job)) };
-        self.owner(|owner| owner.upkeep = job.map_or(Upkeep::Idle(Some(conditions)), running))
+        self.pass.through = self.owner(|owner| owner.marks.as_ref()?.checkpointed())?;
+        self.owner(|owner| owner.upkeep = job.map_or(Upkeep::Idle(Some(conditions)), |job| self.spawn(job)))
+    }
+
+    fn spawn(&self, job: Job) -> Upkeep {
+        Upkeep::Running { _task: self.disk.io.spawn(run_job(self.disk.clone(), self.epoch, job, self.pass)) }
     }
 
     /// The job's work is given up if this fails, so that it can't hold up batches. On a full array it is kept: its files
@@ -294,8 +298,14 @@ impl Logger<'_> {
                 self.owner(|owner| owner.upkeep = Upkeep::Prepared(prepared))
             }
             written => {
-                let is_at_home = self.raise(written, None).await? && prepared.has_written_all_back();
-                let through = self.job_through.filter(|_| is_at_home);
+                let is_committed = self.raise(written, None).await?;
+                if is_committed
+                    && !self.pass.is_outdated(self.disk)
+                    && let Some(job) = writer.resume(&prepared)
+                {
+                    return self.owner(|owner| owner.upkeep = self.spawn(job));
+                }
+                let through = self.pass.through.filter(|_| is_committed && prepared.has_written_all_back());
                 self.owner(|owner| {
                     owner.marks.as_mut().map(|marks| marks.written_back = marks.written_back.max(through))
                 })?
@@ -304,7 +314,7 @@ impl Logger<'_> {
     }
 }
 
-async fn run_job(disk: Disk, epoch: Epoch, job: Job) {
+async fn run_job(disk: Disk, epoch: Epoch, job: Job, pass: Pass) {
     let session = disk.state().owner_of(epoch).and_then(|owner| owner.head.home_writer);
     let result = match job.chore() {
         // Nothing needs it soon, so it takes only idle time, and is given up for a write-back that is awaited (D13).
@@ -315,16 +325,10 @@ async fn run_job(disk: Disk, epoch: Epoch, job: Job) {
             };
             race(work, disk.until(|state| is_home_awaited(state).then_some(None))).await
         }
-        // A drain needn't wait for a pass that much has been written over since. One pass for all merges the two.
-        Chore::WriteBack if !is_home_awaited(&disk.state()) => {
-            let pieces = |state: &mut State| {
-                let marks = state.owner_of(epoch)?.marks.as_ref()?;
-                Some(marks.newest().through - marks.written_back.unwrap_or(0))
-            };
-            let in_pass = pieces(&mut disk.state()).unwrap_or(0);
-            let is_outdated = |state: &mut State| is_home_awaited(state) && pieces(state) > Some(in_pass + in_pass / 2);
-            let work = async { Some(job.run(&Array::with_session(&disk, session)).await) };
-            race(work, disk.until(|state| is_outdated(state).then_some(None))).await
+        Chore::WriteBack => {
+            let began = disk.io.now();
+            let next_runs = |may_end| pass.next_runs(&disk, began, may_end);
+            Some(job.run_round(&Array::with_session(&disk, session), next_runs).await)
         }
         _ => Some(job.run(&Array::with_session(&disk, session)).await),
     };

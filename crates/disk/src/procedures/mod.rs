@@ -9,6 +9,7 @@ pub(crate) mod duty;
 pub(crate) mod home;
 pub(crate) mod inherit;
 pub(crate) mod logging;
+mod pass;
 pub(crate) mod queries;
 pub(crate) mod reopen;
 pub(crate) mod requests;

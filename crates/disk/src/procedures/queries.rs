@@ -177,8 +177,12 @@ async fn make_durable(disk: &Disk, epoch: Epoch, at_home: bool) -> Finding {
     let _waiting = disk.wait_for_array(at_home);
     let hurry = |state: &mut State| {
         state.serving()?;
+        let is_first = at_home && state.home_waiters == 1;
         let owner = state.owner_of(epoch)?;
         owner.hurried = owner.stream.committed();
+        if is_first {
+            owner.awaited_at_home = owner.hurried;
+        }
         Some(owner.hurried)
     };
     let target = disk.until(hurry).await;

@@ -62,6 +62,8 @@ pub(crate) struct State {
     /// How many wait for something to be durable, and how many of those also for its write-back.
     pub waiters: usize,
     pub home_waiters: usize,
+    /// The number of the last epoch that this host has owned, and when that began.
+    pub last_owned: Option<(u32, Time)>,
 
     /// Other hosts' questions that are being worked on, by tag, and when each was last asked.
     pub queries: BTreeMap<(Incarnation, u64), Time>,

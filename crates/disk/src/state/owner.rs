@@ -25,6 +25,8 @@ pub(crate) struct Owner {
     pub marks: Option<Marks>,
     /// The pieces up to this one are logged without waiting for the interval.
     pub hurried: u64,
+    /// All who wait for the home volume need at least the pieces up to this one.
+    pub awaited_at_home: u64,
     /// When its last batch ended.
     pub logged_at: Time,
     pub alterations: VecDeque<Alteration>,
@@ -81,6 +83,7 @@ impl Owner {
             marks: None,
             // Inherited writes have waited already, and a disk that keeps moving must still be logged.
             hurried: stream.inherited(),
+            awaited_at_home: 0,
             stream,
             logged_at: Time::default(),
             alterations: VecDeque::new(),

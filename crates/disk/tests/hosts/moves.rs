@@ -72,7 +72,7 @@ fn the_guest_of_a_log_that_is_too_long_for_its_new_host_never_stalls_for_long() 
     assert!(has_shrunk);
 }
 
-/// A known issue: each takeover begins the write-back again.
+/// A known issue: a write takes 300 ms to get through, even with no backlog, and the shortest round longer than a stay.
 #[test]
 #[should_panic(expected = "no write-back ever ends")]
 fn a_restarted_guest_gets_through_the_backlog_of_a_write_through_disk() {
@@ -82,6 +82,39 @@ fn a_restarted_guest_gets_through_the_backlog_of_a_write_through_disk() {
     rig.switch_write_through(disk, true);
     free_array(&mut rig);
     assert!(hop(&mut rig, disk, 100, 4, 150) > 0, "no write-back ever ends");
+}
+
+#[test]
+fn a_write_through_disks_backlog_is_written_back_in_many_stays() {
+    let mut rig = Rig::of(3);
+    let disk = rig.create_plain();
+    fill(&mut rig, 0, disk, 6000);
+    rig.switch_write_through(disk, true);
+    free_array(&mut rig);
+    assert!(hop(&mut rig, disk, 50, 4, 1000) > 0, "no write-back ever ends");
+    assert_eq!(rig.at_home(disk, (0..6000).map(|n| (disk.0 << 22) + n * 100)), 6000);
+}
+
+#[test]
+fn a_drain_ends_although_no_owner_stays_for_a_whole_pass() {
+    let mut rig = Rig::new(3, 256 << 20, 500);
+    let disk = rig.create_plain();
+    let client = start_writing(&mut rig, 0, disk, 3000, 0);
+    rig.run(1);
+    rig.disconnect(client);
+    let drain = rig.begin(0, disk, Command::Drain);
+    rig.run_millis(200);
+    for stay in 1..100 {
+        let client = start_writing(&mut rig, stay % 3, disk, 4, stay as u64 * 400 + 50);
+        let end = rig.now + Duration::from_secs(1);
+        rig.run_until(|rig| (rig.now >= end || rig.finished.contains_key(&drain)).then_some(()));
+        if let Some(drained) = rig.finished.remove(&drain) {
+            drained.unwrap();
+            return assert_eq!(rig.at_home(disk, (0..3000).map(|n| n * 100)), 3000);
+        }
+        rig.disconnect(client);
+    }
+    panic!("the drain never returns");
 }
 
 #[test]

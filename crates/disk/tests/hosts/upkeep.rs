@@ -3,7 +3,7 @@
 use crate::guests::{block, read_of};
 use crate::rig::{Rig, volume_of};
 use blockpool_block::{AttachmentChange, DiskId};
-use blockpool_disk::{Command, Outcome, Reply};
+use blockpool_disk::{Command, Outcome, Reply, Request};
 use blockpool_store::HomeOp;
 
 const BLOCKS: u64 = 600;
@@ -82,4 +82,46 @@ fn a_disk_that_has_lost_its_holders_can_be_deleted_and_is_then_forgotten() {
     rig.command(0, disk, Command::Delete).unwrap();
     rig.run(60);
     assert!(rig.array.used_bytes() == 0 && rig.hosts.iter().flatten().all(|host| host.disks().is_empty()));
+}
+
+#[test]
+fn a_drain_does_not_wait_for_scattered_trims_that_later_ones_have_joined() {
+    // One by one, they take the array 200 s.
+    const TRIMS: u64 = 40_000;
+    let mut rig = Rig::new(3, 256 << 20, 200);
+    let disk = rig.create_plain();
+    let client = rig.attach(0, disk);
+    let written = [0, 128, TRIMS * 256 - 256, TRIMS * 256 - 1];
+    written.iter().for_each(|addr| _ = rig.write(client, *addr, 1));
+    rig.command(0, disk, Command::Drain).unwrap();
+    for (first, pause) in [(0, 7), (1, 0)] {
+        let all = rig.answered(client) + TRIMS as usize;
+        (0..TRIMS)
+            .for_each(|n| _ = rig.submit(client, Request::Zero { offset: (2 * n + first) << 19, length: 1 << 19 }));
+        rig.run_until(|rig| (rig.answered(client) == all).then_some(()));
+        rig.run(pause);
+    }
+    let began = rig.now;
+    rig.command(0, disk, Command::Drain).unwrap();
+    assert!(rig.now.since(began).as_secs() < 60);
+    assert_eq!(rig.at_home(disk, written), 0);
+}
+
+#[test]
+fn a_drain_ends_beside_a_guest_that_outruns_the_write_back() {
+    let mut rig = Rig::new(3, 256 << 20, 500);
+    let disk = rig.create_plain();
+    let client = rig.attach(0, disk);
+    let early = || (0..1000).map(|n| (1 << 24) + n * 100);
+    rig.scatter(client, early());
+    rig.run_until(|rig| (rig.answered(client) == 1000).then_some(()));
+    let (drain, mut tenths) = (rig.begin(0, disk, Command::Drain), 0);
+    while !rig.finished.contains_key(&drain) {
+        assert!(tenths < 300, "the drain waits for later writes");
+        rig.scatter(client, (0..100).map(|n| (tenths * 100 + n) * 100));
+        rig.run_millis(100);
+        tenths += 1;
+    }
+    rig.finish(drain).unwrap();
+    assert_eq!(rig.at_home(disk, early()), 1000);
 }

@@ -19,6 +19,8 @@ pub(super) struct Edit {
     pub dropped: Set<FileId>,
     pub added: Vec<Segment>,
     pub finding: Option<Finding>,
+    /// A write-back has ended its round early, and may go on with the new layer.
+    pub is_unfinished: bool,
 }
 
 pub(super) enum Finding {

@@ -32,7 +32,14 @@ const GROUPS_TO_FINGERPRINT: u64 = 16;
 ///
 /// The volume may need room for each block while the segments still have theirs. If the array lacks that much, only the
 /// oldest segments are emptied, which makes room for the next round.
-pub(super) async fn write_back<I: Io>(output: &Output<'_, I>, view: &View, home: &Home) -> Result<Edit> {
+///
+/// If `next_runs` ends the round early, the extents that it has not reached go into the new layer as they are.
+pub(super) async fn write_back<I: Io>(
+    output: &Output<'_, I>,
+    view: &View,
+    home: &Home,
+    next_runs: impl Fn(bool) -> Option<usize>,
+) -> Result<Edit> {
     let (files, volume, layers) = (output.files, &home.volume, &view.0.checkpoint.layers);
     let replaced = layers.iter().take_while(|layer| layer.is_at_home).count()..layers.len();
     let map = Map::of_layers(&layers[replaced.clone()], &view.0.map.cache);
@@ -51,6 +58,7 @@ pub(super) async fn write_back<I: Io>(output: &Output<'_, I>, view: &View, home:
         failure: None,
         has_written: false,
     };
+    let mut is_unfinished = false;
     while let Some(mut extents) = scan.next_written(files).await? {
         if let Some(only) = &only {
             extents.retain(|extent| extent.content.slot().is_some_and(|slot| only.contains(&slot.file)));
@@ -59,11 +67,18 @@ pub(super) async fn write_back<I: Io>(output: &Output<'_, I>, view: &View, home:
             return Error::refused("the map has blocks beyond the disk's end, which can't be written back");
         }
         let mut rest = &extents[..];
-        while !rest.is_empty() {
+        while !is_unfinished && rest.iter().any(|extent| !extent.content.is_at_home()) {
+            let Some(runs) = next_runs(pass.has_written && only.is_none()) else {
+                is_unfinished = true;
+                break;
+            };
+            let most = files.io.job_blocks(rest.len().min(output.settings.job_blocks as usize));
             let group;
-            (group, rest) = rest.split_at(files.io.job_blocks(rest.len().min(output.settings.job_blocks as usize)));
+            (group, rest) = rest.split_at(group_length(&rest[..most], runs));
             layer.extend(pass.write(group).await?).await?;
         }
+        pass.kept.extend(rest.iter().filter_map(|extent| Some(extent.content.slot()?.file)));
+        layer.extend(rest.to_vec()).await?;
     }
     if let Some(failure) = pass.failure.filter(|_| !pass.has_written) {
         return Err(failure);
@@ -86,7 +101,21 @@ pub(super) async fn write_back<I: Io>(output: &Output<'_, I>, view: &View, home:
         dropped: closed_segments(view).map(|segment| segment.file).filter(|file| !pass.kept.contains(file)).collect(),
         added: Vec::new(),
         finding: Some(Finding::HomeSamples(samples)),
+        is_unfinished,
     })
+}
+
+/// So many of the extents hold at most this many runs to write. Trims gain nothing from a large group, so it has few.
+fn group_length(extents: &[Extent], most_runs: usize) -> usize {
+    let (mut runs, mut trims, mut end) = (0, 0, None);
+    let is_beyond = |extent: &Extent| {
+        if !extent.content.is_at_home() {
+            runs += usize::from(end.replace(extent.range.end) != Some(extent.range.start));
+            trims += usize::from(extent.content == Content::Zeros);
+        }
+        runs > most_runs.max(1) || trims > OPS_AT_ONCE
+    };
+    extents.iter().position(is_beyond).unwrap_or(extents.len())
 }
 
 /// The oldest segments whose live blocks take half of the array's free room, and at least one. None stands for all.

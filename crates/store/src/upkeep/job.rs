@@ -9,7 +9,7 @@ use crate::io::{Io, Purpose};
 use crate::map::Map;
 use crate::output::{Numbers, Output};
 use crate::settings::Settings;
-use crate::view::View;
+use crate::view::{State, View};
 use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +35,8 @@ pub struct Job {
 /// A job's result, for [`Writer::commit`](crate::Writer::commit). Drop it to give it up.
 pub struct Prepared {
     edit: Edit,
+    /// What an unfinished write-back goes on with: the job's own checkpoint, edited. It has no later writes.
+    rest: Option<View>,
     ticket: Arc<Ticket>,
 }
 
@@ -94,17 +96,33 @@ impl Job {
 
     /// After an error its chore is still due, so wait a while before asking for the next job.
     pub async fn run(self, io: &impl Io) -> Result<Prepared> {
+        self.run_round(io, |_| Some(usize::MAX)).await
+    }
+
+    /// Like `run`, but a write-back asks before each group how many runs of adjacent blocks it may have.
+    ///
+    /// If its argument is true, `next_runs` may end the round with None. The result then keeps what has been done, and
+    /// [`Writer::resume`](crate::Writer::resume) gives a job for the rest.
+    pub async fn run_round(self, io: &impl Io, next_runs: impl Fn(bool) -> Option<usize>) -> Result<Prepared> {
         let view = &self.view;
         let output = Output::new(view.files(io, Purpose::Upkeep), &self.numbers, self.settings);
         let edit = match (self.chore, &view.description().home) {
             (Chore::Merge, _) => merge_layers(&output, view).await,
             (Chore::Clean, _) => clean::clean(&output, view).await,
-            (Chore::WriteBack, Some(home)) => home::write_back(&output, view, home).await,
+            (Chore::WriteBack, Some(home)) => home::write_back(&output, view, home, next_runs).await,
             (Chore::Fingerprint, Some(home)) => home::fingerprint(&output, view, home).await,
             (Chore::WriteBack | Chore::Fingerprint, None) => unreachable!("only a plain disk has these chores"),
         };
-        Ok(Prepared { edit: output.discard_on_error(edit).await?, ticket: self.ticket })
+        let edit = output.discard_on_error(edit).await?;
+        Ok(Prepared { rest: edit.is_unfinished.then(|| edited(view, &edit)), edit, ticket: self.ticket })
     }
+}
+
+fn edited(view: &View, edit: &Edit) -> View {
+    let mut checkpoint = (*view.0.checkpoint).clone();
+    edit.apply(&mut checkpoint);
+    let map = Map::of_layers(&checkpoint.layers, &view.0.map.cache);
+    View(Arc::new(State { checkpoint: checkpoint.into(), map, ..(*view.0).clone() }))
 }
 
 async fn merge_layers<I: Io>(output: &Output<'_, I>, view: &View) -> Result<Edit> {
@@ -123,6 +141,10 @@ impl Prepared {
 
     pub(crate) fn ticket(&self) -> &Arc<Ticket> {
         &self.ticket
+    }
+
+    pub(crate) fn rest(&self) -> Option<&View> {
+        self.rest.as_ref()
     }
 
     pub(crate) fn apply(&self, checkpoint: &mut Checkpoint) {

@@ -211,14 +211,18 @@ impl World {
         }
     }
 
+    /// In every other epoch, a write-back has rounds that are as short as can be.
+    fn run_job(&self, job: blockpool_store::Job) -> Upkeep {
+        let (io, is_hasty) = (self.io.clone(), self.epoch.number % 2 == 1);
+        let next_runs = move |may_end: bool| if is_hasty { (!may_end).then_some(2) } else { Some(usize::MAX) };
+        Upkeep::Running(job.chore(), async move { job.run_round(&io, next_runs).await }.boxed_local())
+    }
+
     fn upkeep(&mut self) {
         self.upkeep = match std::mem::replace(&mut self.upkeep, Upkeep::Idle) {
             _ if self.random.below(40) == 0 => Upkeep::Idle,
             Upkeep::Idle => match self.writer.upkeep(self.marks[0].position(), self.random.below(3) > 0) {
-                Some(job) => {
-                    let io = self.io.clone();
-                    Upkeep::Running(job.chore(), async move { job.run(&io).await }.boxed_local())
-                }
+                Some(job) => self.run_job(job),
                 None => Upkeep::Idle,
             },
             Upkeep::Running(chore, mut job) => match poll(&mut job, self.random.below(200)) {
@@ -231,7 +235,8 @@ impl World {
                 match poll(self.writer.commit(&self.io, &prepared), turns) {
                     Some(Ok(_)) => {
                         self.see(format!("{chore:?}"));
-                        Upkeep::Idle
+                        let rest = self.writer.resume(&prepared);
+                        rest.map_or(Upkeep::Idle, |job| self.run_job(job))
                     }
                     Some(Err(Error::Refused(_))) => Upkeep::Idle,
                     Some(Err(_)) | None => Upkeep::Done(chore, prepared),
