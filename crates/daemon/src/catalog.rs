@@ -252,6 +252,8 @@ impl Catalog {
 impl Exports for Catalog {
     type Export = Opened;
 
+    const HAS_BLOCK_STATUS: bool = true;
+
     async fn list(&mut self) -> Result<Vec<String>, String> {
         self.is_listing_without_etcd = false;
         self.list_after("").await

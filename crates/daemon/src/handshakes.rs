@@ -190,6 +190,8 @@ impl Handshakes {
 impl Exports for Handshakes {
     type Export = Opened;
 
+    const HAS_BLOCK_STATUS: bool = true;
+
     async fn list(&mut self) -> Result<Vec<String>, String> {
         self.catalog.list().await
     }

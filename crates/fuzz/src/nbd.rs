@@ -12,6 +12,8 @@ struct TwoExports;
 impl Exports for TwoExports {
     type Export = ();
 
+    const HAS_BLOCK_STATUS: bool = true;
+
     async fn list(&mut self) -> Result<Vec<String>, String> {
         Ok(vec!["disk".into(), "image".into()])
     }
@@ -55,7 +57,7 @@ fn transmit(mut input: &[u8], Negotiated { info, style, .. }: &Negotiated<()>) {
         let mut out = Vec::new();
         request.encode(&mut out);
         assert_eq!(out, input[..Request::BYTES]);
-        match (info.check(&request), request.command) {
+        match (info.check(&request, *style), request.command) {
             (Err(refusal), _) => style.error(request.cookie, refusal.errno, refusal.message, &mut out),
             (Ok(()), Command::Flush | Command::Disconnect) => style.done(request.cookie, &mut out),
             (Ok(()), command) => {

@@ -29,14 +29,15 @@ pub struct Refusal {
 }
 
 impl ExportInfo {
-    /// A read, write, trim or write-zeroes that passes is not empty and lies within the export. The range of a flush
-    /// or a disconnect means nothing.
-    pub fn check(&self, request: &Request) -> Result<(), Refusal> {
+    /// The range of a flush or a disconnect means nothing. Any other that passes is not empty and lies within the export.
+    pub fn check(&self, request: &Request, style: ReplyStyle) -> Result<(), Refusal> {
         let refuse = |errno, message| Err(Refusal { errno, message });
         let command = request.command;
         let allowed_flags = match command {
             Command::Disconnect => return Ok(()),
             Command::Unknown(_) => return refuse(Errno::INVALID, "unknown command"),
+            Command::BlockStatus if style == ReplyStyle::WithAllocation => Request::FUA | Request::ONE_EXTENT,
+            Command::BlockStatus => return refuse(Errno::INVALID, "no metadata context has been chosen"),
             Command::Read => Request::FUA | Request::DONT_FRAGMENT,
             Command::Write | Command::Flush | Command::Trim => Request::FUA,
             Command::WriteZeroes => Request::FUA | Request::NO_HOLE | Request::FAST_ZERO,
@@ -70,7 +71,7 @@ impl ExportInfo {
     pub(crate) fn flags(&self, style: ReplyStyle) -> u16 {
         let writing = SEND_FUA | SEND_TRIM | SEND_WRITE_ZEROES | SEND_FAST_ZERO;
         let access = if self.read_only { READ_ONLY } else { writing };
-        let fragments = if style == ReplyStyle::Structured { SEND_DONT_FRAGMENT } else { 0 };
+        let fragments = if style == ReplyStyle::Simple { 0 } else { SEND_DONT_FRAGMENT };
         let connections = if self.multi_conn { CAN_MULTI_CONN } else { 0 };
         HAS_FLAGS | SEND_FLUSH | connections | access | fragments
     }

@@ -13,6 +13,9 @@ const PREFERRED_BLOCK_BYTES: u32 = 4096;
 pub trait Exports {
     type Export;
 
+    /// Whether the server answers requests for block status.
+    const HAS_BLOCK_STATUS: bool = false;
+
     async fn list(&mut self) -> Result<Vec<String>, String>;
 
     /// A long list may come in parts, each of which is sent before the next is asked for. This gives the names that
@@ -125,6 +128,10 @@ impl Handshake {
         exports: &mut E,
         tls: Tls,
     ) -> Option<Outcome<E::Export>> {
+        // A new choice replaces the last, even if it fails.
+        if self.code == option::SET_META_CONTEXT && self.style == ReplyStyle::WithAllocation {
+            self.style = ReplyStyle::Structured;
+        }
         match (ClientOption::decode(self.code, data), tls) {
             (Ok(ClientOption::Abort), _) => {
                 self.reply(option::REPLY_ACK, &[]);
@@ -141,9 +148,15 @@ impl Handshake {
             (Ok(ClientOption::StartTls), Tls::Off) => self.refuse(option::ERROR_POLICY, "TLS is not set up here"),
             (Ok(ClientOption::StartTls), Tls::Started) => self.refuse(option::ERROR_INVALID, "TLS has already begun"),
             (Ok(ClientOption::StructuredReply), _) => {
-                self.style = ReplyStyle::Structured;
+                if self.style == ReplyStyle::Simple {
+                    self.style = ReplyStyle::Structured;
+                }
                 self.reply(option::REPLY_ACK, &[]);
             }
+            (Ok(ClientOption::MetaContext { .. }), _) if !E::HAS_BLOCK_STATUS => {
+                self.refuse(option::ERROR_UNSUPPORTED, "unsupported option")
+            }
+            (Ok(ClientOption::MetaContext { wants_allocation }), _) => self.offer_contexts(wants_allocation),
             (Ok(ClientOption::List), _) => self.list(exports.list().await),
             (Ok(ClientOption::Info(name)), _) => drop(self.describe(exports.open(name).await)),
             (Ok(ClientOption::Go(name)), _) => return self.describe(exports.open(name).await).map(Outcome::Transmit),
@@ -155,6 +168,20 @@ impl Handshake {
             },
         }
         None
+    }
+
+    fn offer_contexts(&mut self, wants_allocation: bool) {
+        if self.style == ReplyStyle::Simple {
+            return self.refuse(option::ERROR_INVALID, "metadata contexts need structured replies");
+        }
+        if wants_allocation {
+            let mut id = 0;
+            if self.code == option::SET_META_CONTEXT {
+                (id, self.style) = (option::ALLOCATION_ID, ReplyStyle::WithAllocation);
+            }
+            self.reply(option::REPLY_META_CONTEXT, &[&id.to_be_bytes(), option::ALLOCATION.as_bytes()].concat());
+        }
+        self.reply(option::REPLY_ACK, &[]);
     }
 
     fn list(&mut self, names: Result<Vec<String>, String>) {

@@ -14,7 +14,7 @@ pub use client::{Client, ClientError, Pending};
 pub use export::{ExportInfo, Refusal};
 pub use handshake::{Exports, Handshake, Negotiated, Outcome, Tls};
 pub use negotiation::{Negotiation, NegotiationError};
-pub use reply::{Errno, ReplyStyle, SimpleReply};
+pub use reply::{Errno, Extent, ReplyStyle, SimpleReply};
 pub use request::{Command, Request};
 pub use uri::{Address, Stream, Uri, UriError, keep_alive};
 

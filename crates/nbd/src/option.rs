@@ -17,10 +17,17 @@ pub(crate) const STARTTLS: u32 = 5;
 pub(crate) const INFO: u32 = 6;
 pub(crate) const GO: u32 = 7;
 pub(crate) const STRUCTURED_REPLY: u32 = 8;
+const LIST_META_CONTEXT: u32 = 9;
+pub(crate) const SET_META_CONTEXT: u32 = 10;
+
+/// The only metadata context, and the number that stands for it once it is chosen.
+pub(crate) const ALLOCATION: &str = "base:allocation";
+pub(crate) const ALLOCATION_ID: u32 = 1;
 
 pub(crate) const REPLY_ACK: u32 = 1;
 pub(crate) const REPLY_SERVER: u32 = 2;
 pub(crate) const REPLY_INFO: u32 = 3;
+pub(crate) const REPLY_META_CONTEXT: u32 = 4;
 pub(crate) const REPLY_ERROR: u32 = 1 << 31;
 pub(crate) const ERROR_UNSUPPORTED: u32 = REPLY_ERROR | 1;
 pub(crate) const ERROR_POLICY: u32 = REPLY_ERROR | 2;
@@ -47,6 +54,10 @@ pub enum ClientOption<'a> {
     Info(&'a str),
     Go(&'a str),
     StructuredReply,
+    /// Lists or chooses metadata contexts. Every export has the same.
+    MetaContext {
+        wants_allocation: bool,
+    },
     Other,
 }
 
@@ -72,6 +83,9 @@ impl ClientOption<'_> {
             INFO => ClientOption::Info(requested_export(data)?),
             GO => ClientOption::Go(requested_export(data)?),
             STRUCTURED_REPLY => ClientOption::StructuredReply,
+            LIST_META_CONTEXT | SET_META_CONTEXT => {
+                ClientOption::MetaContext { wants_allocation: wants_allocation(code, data)? }
+            }
             _ => ClientOption::Other,
         })
     }
@@ -120,6 +134,20 @@ fn requested_export(data: &[u8]) -> Result<&str, ProtocolError> {
         Ok(count) if wanted.len() == 2 * usize::from(count) => Ok(name),
         _ => Err(ProtocolError("the list of information wanted has the wrong length")),
     }
+}
+
+/// Only a list may ask for a whole namespace, or with no query for everything.
+fn wants_allocation(code: u32, data: &[u8]) -> Result<bool, ProtocolError> {
+    let malformed = ProtocolError("the list of queries has the wrong length");
+    let (_export, mut queries) = decode_name(data)?;
+    let (count, is_list) = (queries.try_get_u32().map_err(|_| malformed)?, code == LIST_META_CONTEXT);
+    let mut is_wanted = is_list && count == 0;
+    for _ in 0..count {
+        let query;
+        (query, queries) = decode_name(queries)?;
+        is_wanted |= query == ALLOCATION || is_list && query == "base:";
+    }
+    if queries.is_empty() { Ok(is_wanted) } else { Err(malformed) }
 }
 
 fn string(bytes: &[u8]) -> Result<&str, ProtocolError> {

@@ -1,6 +1,6 @@
 //! Replies on the wire.
 
-use crate::option::truncate;
+use crate::option::{ALLOCATION_ID, truncate};
 use crate::{ProtocolError, Request};
 use bytes::{Buf, BufMut};
 use std::fmt;
@@ -10,7 +10,10 @@ const STRUCTURED_MAGIC: u32 = 0x668e_33ef;
 const LAST_CHUNK: u16 = 1;
 const CHUNK_NONE: u16 = 0;
 const CHUNK_DATA: u16 = 1;
+const CHUNK_BLOCK_STATUS: u16 = 5;
 const CHUNK_ERROR: u16 = 0x8001;
+const STATE_HOLE: u32 = 1 << 0;
+const STATE_ZERO: u32 = 1 << 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Errno(pub u32);
@@ -34,6 +37,16 @@ impl fmt::Display for Errno {
 pub enum ReplyStyle {
     Simple,
     Structured,
+    /// Structured, and the client may ask for the block status of `base:allocation`.
+    WithAllocation,
+}
+
+/// A part of the answer to a request for block status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    pub length: u32,
+    /// It reads as zeros.
+    pub is_hole: bool,
 }
 
 impl ReplyStyle {
@@ -46,10 +59,10 @@ impl ReplyStyle {
     pub fn data_header(self, request: &Request, out: &mut impl BufMut) {
         match self {
             ReplyStyle::Simple => self.done(request.cookie, out),
-            ReplyStyle::Structured if request.length == 0 => {
+            ReplyStyle::Structured | ReplyStyle::WithAllocation if request.length == 0 => {
                 chunk_header(LAST_CHUNK, CHUNK_NONE, request.cookie, 0, out)
             }
-            ReplyStyle::Structured => {
+            ReplyStyle::Structured | ReplyStyle::WithAllocation => {
                 chunk_header(LAST_CHUNK, CHUNK_DATA, request.cookie, 8 + request.length, out);
                 out.put_u64(request.offset);
             }
@@ -61,7 +74,7 @@ impl ReplyStyle {
     pub fn provisional_data_header(self, request: &Request, out: &mut impl BufMut) {
         match self {
             ReplyStyle::Simple => self.done(request.cookie, out),
-            ReplyStyle::Structured => {
+            ReplyStyle::Structured | ReplyStyle::WithAllocation => {
                 chunk_header(0, CHUNK_DATA, request.cookie, 8 + request.length, out);
                 out.put_u64(request.offset);
             }
@@ -70,8 +83,18 @@ impl ReplyStyle {
 
     /// Confirms the bytes that followed a provisional header. A simple reply has nothing to add.
     pub fn end_of_data(self, cookie: u64, out: &mut impl BufMut) {
-        if self == ReplyStyle::Structured {
+        if self != ReplyStyle::Simple {
             chunk_header(LAST_CHUNK, CHUNK_NONE, cookie, 0, out);
+        }
+    }
+
+    /// Success of a request for block status. There must be an extent, and none may be empty.
+    pub fn extents(self, cookie: u64, extents: &[Extent], out: &mut impl BufMut) {
+        chunk_header(LAST_CHUNK, CHUNK_BLOCK_STATUS, cookie, 4 + 8 * extents.len() as u32, out);
+        out.put_u32(ALLOCATION_ID);
+        for extent in extents {
+            out.put_u32(extent.length);
+            out.put_u32(if extent.is_hole { STATE_HOLE | STATE_ZERO } else { 0 });
         }
     }
 
@@ -79,7 +102,7 @@ impl ReplyStyle {
     pub fn error(self, cookie: u64, errno: Errno, message: &str, out: &mut impl BufMut) {
         match self {
             ReplyStyle::Simple => SimpleReply { cookie, error: Some(errno) }.encode(out),
-            ReplyStyle::Structured => {
+            ReplyStyle::Structured | ReplyStyle::WithAllocation => {
                 let message = truncate(message);
                 chunk_header(LAST_CHUNK, CHUNK_ERROR, cookie, 6 + message.len() as u32, out);
                 out.put_u32(errno.0);

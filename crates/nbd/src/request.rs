@@ -13,6 +13,7 @@ pub enum Command {
     Flush,
     Trim,
     WriteZeroes,
+    BlockStatus,
     Unknown(u16),
 }
 
@@ -25,6 +26,7 @@ impl Command {
             3 => Command::Flush,
             4 => Command::Trim,
             6 => Command::WriteZeroes,
+            7 => Command::BlockStatus,
             other => Command::Unknown(other),
         }
     }
@@ -37,8 +39,14 @@ impl Command {
             Command::Flush => 3,
             Command::Trim => 4,
             Command::WriteZeroes => 6,
+            Command::BlockStatus => 7,
             Command::Unknown(other) => other,
         }
+    }
+
+    /// Whether its reply tells something of the content.
+    pub fn is_reading(self) -> bool {
+        matches!(self, Command::Read | Command::BlockStatus)
     }
 
     pub fn changes_content(self) -> bool {
@@ -62,6 +70,7 @@ impl Request {
     pub const FUA: u16 = 1 << 0;
     pub const NO_HOLE: u16 = 1 << 1;
     pub const DONT_FRAGMENT: u16 = 1 << 2;
+    pub const ONE_EXTENT: u16 = 1 << 3;
     pub const FAST_ZERO: u16 = 1 << 4;
 
     pub fn new(command: Command, offset: u64, length: u32) -> Request {

@@ -2,7 +2,7 @@
 
 use crate::message::Message;
 use crate::stats::Stats;
-use blockpool_block::{ArrayOp, Block, Incarnation, Random, Time};
+use blockpool_block::{ArrayOp, Block, Incarnation, Random, Survey, Time};
 use std::collections::VecDeque;
 
 #[derive(Debug)]
@@ -19,6 +19,11 @@ pub enum Output {
     Found {
         tag: u64,
         blocks: Vec<Option<Block>>,
+    },
+    /// Answers `survey_image`.
+    Surveyed {
+        tag: u64,
+        survey: Survey,
     },
 }
 
@@ -78,6 +83,10 @@ impl Io {
 
     pub fn reply(&mut self, tag: u64, blocks: Vec<Option<Block>>) {
         self.outputs.push_back(Output::Found { tag, blocks });
+    }
+
+    pub fn report_survey(&mut self, tag: u64, survey: Survey) {
+        self.outputs.push_back(Output::Surveyed { tag, survey });
     }
 
     pub fn has_output(&self) -> bool {

@@ -137,6 +137,11 @@ impl View {
         self.present(self.0.map.locate(self.files(io, purpose), range).await)
     }
 
+    /// The same for the first part of a range of any length, in bounded memory.
+    pub async fn locate_first(&self, io: &impl Io, range: BlockRange, purpose: Purpose) -> Vec<Extent> {
+        self.present(self.0.map.locate_first(self.files(io, purpose), range).await)
+    }
+
     /// None if that needs I/O.
     pub fn locate_cached(&self, range: BlockRange) -> Option<Vec<Extent>> {
         self.0.map.locate_cached(range).map(|extents| self.present(extents))

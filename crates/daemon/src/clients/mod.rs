@@ -1,5 +1,6 @@
 //! The NBD clients that have finished their handshakes.
 
+mod block_status;
 mod budget;
 mod closing;
 mod connection;

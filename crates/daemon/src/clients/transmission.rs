@@ -3,7 +3,8 @@
 //!
 //! A request that doesn't fit the budget goes to the host in pieces, so even one of 32 MiB takes little memory.
 
-use super::budget::{Budget, Share, cost};
+use super::block_status;
+use super::budget::{Budget, PIECE_BYTES, Share, cost};
 use super::long_read::{LongRead, Room};
 use super::outbox::Outbox;
 use super::overhead::Overhead;
@@ -199,7 +200,7 @@ impl Transmission {
     }
 
     fn has_open_reads(&self) -> bool {
-        self.open.iter().any(|(_, open)| open.request.command == Command::Read)
+        self.open.iter().any(|(_, open)| open.request.command.is_reading())
     }
 
     /// No memory is set aside for the tasks of the reads that overdraw the budget.
@@ -275,6 +276,17 @@ impl Transmission {
             self.open[piece.open].failure = unless_written;
             return self.finish_answered(now, piece.open, &mut shared.stats);
         }
+        if let open @ Open { request: Request { command: Command::BlockStatus, .. }, .. } = &mut self.open[piece.open] {
+            let mut freed_bytes = piece.cost();
+            if let Reply::Survey(survey) = reply {
+                block_status::push_reply(&open.request, &survey, self.style, &mut self.outbox);
+                freed_bytes -= BLOCK_BYTES;
+            } else {
+                open.failure = Some(failure);
+            }
+            shared.reads.give_back(&mut self.reads, freed_bytes);
+            return self.finish_answered(now, piece.open, &mut shared.stats);
+        }
         let blocks = match reply {
             Reply::Blocks(blocks) if blocks.len() * BLOCK_BYTES == piece.cost() => Some(blocks),
             _ => None,
@@ -338,7 +350,7 @@ impl Transmission {
     }
 
     fn begin(&mut self, request: Request, arrived: Time, shared: &mut Shared) -> Progress {
-        if let Err(refusal) = self.info.check(&request) {
+        if let Err(refusal) = self.info.check(&request, self.style) {
             self.has_refused_write |= refusal.errno == Errno::PERMISSION;
             self.refuse(request.cookie, refusal.errno, refusal.message, &mut shared.stats);
             return Ok(Step::Skip(request.payload_bytes()));
@@ -367,6 +379,16 @@ impl Transmission {
             Command::Read if self.has_open_reads() || !self.outbox.is_empty() => wait(Pause::NeedsRoom),
             Command::Read => {
                 Ok(Step::LongRead(self.open(request, arrived).open, Box::new(LongRead::new(request, self.style))))
+            }
+            Command::BlockStatus => {
+                // It counts as one piece of a read, for the pages of the map that it holds.
+                let charge = shared.reads.first_piece(0, PIECE_BYTES);
+                if !shared.reads.try_take(&mut self.reads, charge as usize) {
+                    return wait(Pause::NeedsRoom);
+                }
+                let piece = Piece { offset: 0, length: charge, ..self.open(request, arrived) };
+                self.submit(piece, disk::Request::Survey { offset, length }, shared);
+                Ok(Step::Header)
             }
             Command::Write => Ok(Step::Write(self.open(request, arrived))),
             _ if shared.writes_of(self.access).try_take(&mut self.writes, BLOCK_BYTES) => {
@@ -442,7 +464,7 @@ impl Transmission {
     }
 
     fn open(&mut self, request: Request, arrived: Time) -> Piece {
-        self.read_bytes += if request.command == Command::Read { request.length.into() } else { 0 };
+        self.read_bytes += if request.command.is_reading() { request.length.into() } else { 0 };
         let open = self.open.insert(Open {
             request,
             arrived,
@@ -474,7 +496,7 @@ impl Transmission {
             Some(Failure::Revoked) => {
                 self.refuse(request.cookie, Errno::PERMISSION, "the attachment is revoked", stats)
             }
-            None if request.command == Command::Read => {}
+            None if request.command.is_reading() => {}
             None => self.outbox.push_header(|out| self.style.done(request.cookie, out)),
         }
     }

@@ -32,6 +32,7 @@ impl RequestStats {
             Command::Read => (&mut self.read, request.length),
             Command::Write => (&mut self.write, request.length),
             Command::Flush => (&mut self.flush, 0),
+            Command::BlockStatus => return,
             _ => (&mut self.zero, request.length),
         };
         op.count += 1;

@@ -20,7 +20,8 @@ use crate::runtime::io::Task;
 use crate::state::disk::Disk;
 use crate::state::shared::Shared;
 use blockpool_block::{
-    ArrayResult, Block, CellMembers, DiskId, FolderResult, Incarnation, Map, Member, SessionId, Store, TICK, Time,
+    ArrayResult, Block, CellMembers, DiskId, FolderResult, Incarnation, Map, Member, SessionId, Store, Survey, TICK,
+    Time,
 };
 use heartbeats::Heartbeats;
 use std::time::Duration;
@@ -181,6 +182,10 @@ impl Disks {
             Some(id) => io.reply(id, blocks.into_iter().collect::<Option<_>>().map_or(Reply::Failed, Reply::Blocks)),
             None => io.pool_calls.answer(tag, blocks),
         }
+    }
+
+    pub fn handle_surveyed(&mut self, tag: u64, survey: Survey) {
+        self.table.shared.io.survey_calls.answer(tag, survey);
     }
 
     /// Nothing more can be written through this session. A hint, which may be repeated.

@@ -1,7 +1,7 @@
 //! What clients ask of a disk, and what they are told.
 
 use super::head::Head;
-use blockpool_block::{BLOCK_BYTES, Block, BlockRange, DiskId, Token};
+use blockpool_block::{BLOCK_BYTES, Block, BlockRange, DiskId, Survey, Token};
 use bytes::Bytes;
 use std::borrow::Cow;
 
@@ -31,6 +31,11 @@ pub struct Export {
 #[derive(Clone, Debug)]
 pub enum Request {
     Read {
+        offset: u64,
+        length: u32,
+    },
+    /// Where would a read give zeros?
+    Survey {
         offset: u64,
         length: u32,
     },
@@ -67,6 +72,8 @@ impl Request {
 pub enum Reply {
     /// The whole blocks that the read touches. Its bytes begin `offset % BLOCK_BYTES` into the first.
     Blocks(Vec<Block>),
+    /// It begins with the first block that the request touches. It is empty if nothing is known.
+    Survey(Survey),
     Written,
     /// A block could not be read, or the disk has been deleted.
     Failed,

@@ -3,7 +3,7 @@
 use super::command::CommandError;
 use super::head::Head;
 use blockpool_block::{
-    AttachmentChange, Block, BlockRange, DiskId, Fingerprint, FolderOp, FolderResult, MinLatency, Time, Volume,
+    AttachmentChange, Block, BlockRange, DiskId, Fingerprint, FolderOp, FolderResult, MinLatency, Survey, Time, Volume,
 };
 use blockpool_store::{Description, Epoch, Position};
 use serde::{Deserialize, Serialize};
@@ -182,6 +182,8 @@ pub enum Query {
     Flush,
     /// The same, and until a plain disk's home volume holds it.
     WriteBack,
+    /// Where the first part of the range has zeros.
+    Survey(BlockRange),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -191,6 +193,7 @@ pub enum Finding {
     Description(Box<Description>),
     /// All is durable up to here.
     Durable(Position),
+    Survey(Survey),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

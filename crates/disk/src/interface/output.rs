@@ -7,7 +7,7 @@ use super::message::Message;
 use blockpool_block::{ArrayOp, Block, BlockRange, DiskId, Fingerprint, FolderOp, Image, Incarnation};
 use std::fmt;
 
-/// `Folder`, `Array`, `Etcd`, `ReadImage`, `Fetch` and `Compute` get one answer, which must carry the same tag.
+/// `Folder`, `Array`, `Etcd`, `ReadImage`, `SurveyImage`, `Fetch` and `Compute` get one answer, with the same tag.
 #[derive(Debug)]
 pub enum Output {
     Reply {
@@ -48,6 +48,12 @@ pub enum Output {
         tag: u64,
         fingerprints: Vec<Fingerprint>,
     },
+    /// For the pool, whose answer goes to `handle_surveyed`.
+    SurveyImage {
+        tag: u64,
+        image: Image,
+        range: BlockRange,
+    },
     /// A few milliseconds of compression. Run it, on another thread if there is one, and then call `handle_computed`.
     Compute {
         tag: u64,
@@ -58,7 +64,7 @@ pub enum Output {
     CancelRead {
         tag: u64,
     },
-    /// The same for a `ReadImage`.
+    /// The same for a `ReadImage` or a `SurveyImage`.
     CancelImageRead {
         tag: u64,
     },

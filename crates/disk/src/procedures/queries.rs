@@ -3,7 +3,7 @@
 
 use super::array::{self, Array};
 use super::ask::ask_patiently;
-use super::stored::Gathering;
+use super::stored::{Gathering, survey};
 use super::witness::look;
 use crate::interface::head::{Head, Tenure};
 use crate::interface::message::{Answer, Finding, MESSAGE_BLOCKS, Query, Question};
@@ -11,7 +11,7 @@ use crate::runtime::io::Backoff;
 use crate::runtime::signal::race;
 use crate::state::disk::{Disk, State};
 use crate::state::marks::needs_write_back;
-use blockpool_block::{Block, BlockRange, Incarnation};
+use blockpool_block::{Block, BlockRange, Fill, Incarnation, Survey};
 use blockpool_store::{Epoch, Purpose, View};
 use futures::future::join_all;
 
@@ -85,6 +85,9 @@ async fn while_closed(disk: &Disk, head: &Head, query: &Query) -> Option<Finding
             gather(disk, &view, &mut gathering).await;
             gathering.finish().map_or(Finding::Unreadable, Finding::Blocks)
         }
+        Query::Survey(range) => {
+            Finding::Survey(survey(disk, &view, range.clone(), Survey::from_iter([(range.end, Fill::Below)])).await)
+        }
         Query::Describe => Finding::Description(Box::new(view.description().clone())),
         Query::WriteBack if needs_write_back(&view) => {
             disk.change(|state| state.stuck_at = Some(head.epoch));
@@ -122,6 +125,11 @@ pub(crate) async fn as_owner(disk: &Disk, epoch: Epoch, query: &Query) -> Findin
     let finding = match query {
         Query::Read(range) => {
             read_as_owner(disk, epoch, range.clone()).await.map_or(Finding::Unreadable, Finding::Blocks)
+        }
+        Query::Survey(range) => {
+            let begin = |state: &mut State| Some((view_of(state, epoch)?, state.serving()?.log.survey(range.clone())));
+            let (view, in_log) = disk.until(begin).await;
+            Finding::Survey(survey(disk, &view, range.clone(), in_log).await)
         }
         Query::Describe => {
             // A growth that doesn't count may yet be lost.

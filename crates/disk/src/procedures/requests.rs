@@ -5,7 +5,7 @@ use super::stored::Gathering;
 use super::writes;
 use crate::interface::client::{ConnectionId, Export, Reply, Request, RequestId, blocks_of};
 use crate::interface::head::Switches;
-use crate::interface::message::{MESSAGE_BLOCKS, Query};
+use crate::interface::message::{Finding, MESSAGE_BLOCKS, Query};
 use crate::runtime::signal::race;
 use crate::state::connection::{Access, Connection, Data, Write};
 use crate::state::disk::{Disk, State};
@@ -74,6 +74,15 @@ pub(crate) fn handle(disk: &Disk, id: RequestId, request: Request) -> Option<Ima
             return None;
         }
         Request::Read { offset, length } => return begin_read(disk, state, id, blocks_of(offset, length.into())),
+        Request::Survey { offset, length } => {
+            spawn_reading(disk, state, id, async move |disk| {
+                match query(disk, &Query::Survey(blocks_of(offset, length.into()))).await {
+                    Some((_, Finding::Survey(survey))) => Reply::Survey(survey),
+                    _ => Reply::Failed,
+                }
+            });
+            return None;
+        }
         _ if is_read_only => {
             disk.io.reply(id, Reply::Revoked);
             return None;
@@ -146,13 +155,18 @@ fn begin_read(disk: &Disk, state: &mut State, id: RequestId, range: BlockRange) 
             return None;
         }
     }
+    spawn_reading(disk, state, id, async move |disk| read(disk, range).await.map_or(Reply::Failed, Reply::Blocks));
+    None
+}
+
+/// A connection that is revoked meanwhile learns nothing of the disk (A4).
+fn spawn_reading(disk: &Disk, state: &mut State, id: RequestId, work: impl AsyncFnOnce(&Disk) -> Reply + 'static) {
     spawn(disk, state, id, async move |disk| {
         let is_revoked =
             |state: &mut State| state.connections.get(&id.connection).is_some_and(|it| it.is(Standing::Revoked));
-        let blocks = race(read(disk, range), disk.until(|state| is_revoked(state).then_some(None))).await;
-        Some(if is_revoked(&mut disk.state()) { Reply::Revoked } else { blocks.map_or(Reply::Failed, Reply::Blocks) })
+        let reply = race(work(disk), disk.until(|state| is_revoked(state).then_some(Reply::Revoked))).await;
+        Some(if is_revoked(&mut disk.state()) { Reply::Revoked } else { reply })
     });
-    None
 }
 
 /// A5. Such a write is as harmless as a read, unless an earlier one to the same blocks is waiting.

@@ -3,7 +3,7 @@
 use super::array::Array;
 use crate::interface::output::Output;
 use crate::state::disk::Disk;
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Image};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fill, Image, Survey};
 use blockpool_store::{Content, Extent, Purpose, View};
 use futures::future::{join, join_all};
 
@@ -55,15 +55,12 @@ impl Gathering {
     pub fn fill_from_memory(&mut self, disk: &Disk, view: &View, mut extents: Vec<Extent>) -> Vec<Extent> {
         let image_end = view.description().origin.as_ref().map_or(0, blocks_of_image);
         extents.retain_mut(|Extent { range, content }| {
-            let zeros = match content {
-                Content::Zeros => range.clone(),
-                Content::Unwritten => image_end.clamp(range.start, range.end)..range.end,
-                Content::Block { fingerprint, .. } if self.lacks_any(range) => {
-                    self.fill([(range.start, disk.memory.store.get(fingerprint, disk.id().0))]);
-                    range.end..range.end
-                }
-                Content::Block { .. } | Content::Adopted | Content::Unreadable => range.end..range.end,
-            };
+            if let Content::Block { fingerprint, .. } = content
+                && self.lacks_any(range)
+            {
+                self.fill([(range.start, disk.memory.store.get(fingerprint, disk.id().0))]);
+            }
+            let zeros = zeros_in(range, content, image_end);
             range.end = zeros.start;
             self.fill(zeros.map(|addr| (addr, Some(Block::ZERO))));
             self.lacks_any(range)
@@ -87,6 +84,37 @@ impl Gathering {
         }));
         let (from_image, own) = join(from_image, read_own(disk, view, own)).await;
         self.fill(from_image.into_iter().flatten().chain(own));
+    }
+}
+
+/// Completes the log's survey of the range from the map and the image. What can't be read now counts as data.
+pub(crate) async fn survey(disk: &Disk, view: &View, range: BlockRange, mut survey: Survey) -> Survey {
+    if range.end > view.description().blocks() {
+        return Survey::default();
+    }
+    let origin = view.description().origin.as_ref();
+    if let Some(rest) = survey.undecided(range.start) {
+        let image_end = origin.map_or(0, blocks_of_image);
+        let extents = view.locate_first(&Array::of(disk), rest, Purpose::GuestRead).await;
+        let parts = extents.into_iter().flat_map(|Extent { range, content }| {
+            let zeros = zeros_in(&range, &content, image_end);
+            let before = if content == Content::Unwritten { Fill::Below } else { Fill::Data };
+            [(range.start..zeros.start, before), (zeros, Fill::Zeros)]
+        });
+        let in_map = parts.filter(|(part, _)| !part.is_empty()).map(|(part, fill)| (part.end, fill)).collect();
+        survey = survey.over(range.start, &in_map);
+    }
+    let Some((rest, image)) = survey.undecided(range.start).zip(origin) else { return survey };
+    survey
+        .over(range.start, &disk.io.survey(|tag| Output::SurveyImage { tag, image: image.clone(), range: rest }).await)
+}
+
+/// The end of an extent that the map alone shows to be zeros.
+fn zeros_in(range: &BlockRange, content: &Content, image_end: BlockAddr) -> BlockRange {
+    match content {
+        Content::Zeros => range.clone(),
+        Content::Unwritten => image_end.clamp(range.start, range.end)..range.end,
+        Content::Block { .. } | Content::Adopted | Content::Unreadable => range.end..range.end,
     }
 }
 

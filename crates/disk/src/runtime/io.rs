@@ -6,7 +6,9 @@ use crate::interface::etcd::{EtcdOp, EtcdReply};
 use crate::interface::message::{Answer, Message};
 use crate::interface::output::{Output, Work};
 use crate::interface::status::Stats;
-use blockpool_block::{ArrayOp, ArrayResult, Block, FolderOp, FolderResult, Incarnation, Map, Random, TICK, Time};
+use blockpool_block::{
+    ArrayOp, ArrayResult, Block, FolderOp, FolderResult, Incarnation, Map, Random, Survey, TICK, Time,
+};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{AbortHandle, LocalBoxFuture, abortable};
@@ -29,6 +31,7 @@ pub(crate) struct Io {
     pub array_calls: Calls<ArrayResult>,
     pub etcd_calls: Calls<EtcdReply>,
     pub pool_calls: Calls<Vec<Option<Block>>>,
+    pub survey_calls: Calls<Survey>,
     pub host_calls: Calls<Answer>,
     pub compute_calls: Calls<()>,
 }
@@ -103,6 +106,7 @@ impl Io {
             array_calls,
             etcd_calls,
             pool_calls,
+            survey_calls: Calls::default(),
             host_calls,
             compute_calls,
         }
@@ -160,7 +164,7 @@ impl Io {
             Output::Folder { op: FolderOp::Read { .. }, .. } | Output::Array { op: ArrayOp::Read { .. }, .. } => {
                 Some(Output::CancelRead { tag })
             }
-            Output::ReadImage { .. } => Some(Output::CancelImageRead { tag }),
+            Output::ReadImage { .. } | Output::SurveyImage { .. } => Some(Output::CancelImageRead { tag }),
             _ => None,
         });
         self.output(output);
@@ -185,6 +189,10 @@ impl Io {
 
     pub async fn pool(&self, output: impl FnOnce(u64) -> Output) -> Vec<Option<Block>> {
         self.call(&self.pool_calls, output).await
+    }
+
+    pub async fn survey(&self, output: impl FnOnce(u64) -> Output) -> Survey {
+        self.call(&self.survey_calls, output).await
     }
 
     /// The result is taken only after the driver's answer, so no other thread ever wakes a task.

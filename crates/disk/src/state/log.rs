@@ -5,8 +5,11 @@
 
 use crate::interface::message::{Content, Writes};
 use crate::policy::memory::{Charge, Memory, Usage};
-use blockpool_block::{Block, BlockAddr, BlockRange, Pinned, Time};
+use blockpool_block::{Block, BlockAddr, BlockRange, Fill, Pinned, Survey, Time};
 use std::collections::{BTreeMap, VecDeque};
+
+/// A survey looks at no more entries, so that it holds the host up no longer than a read of 4 MiB.
+const SURVEYED_ENTRIES: usize = 1024;
 
 /// Writes that travel in one message, in order.
 pub(crate) struct Piece {
@@ -208,6 +211,26 @@ impl Log {
         blocks
     }
 
+    /// What the log has in the first part of the range.
+    pub fn survey(&self, mut rest: BlockRange) -> Survey {
+        let runs = std::iter::from_fn(|| {
+            let run = (!rest.is_empty()).then(|| self.first_run(rest.clone()))?;
+            rest.start = run.0;
+            Some(run)
+        });
+        runs.take(SURVEYED_ENTRIES).collect()
+    }
+
+    fn first_run(&self, BlockRange { start, mut end }: BlockRange) -> (BlockAddr, Fill) {
+        for cut in self.cuts.iter().rev() {
+            if let Some((_, entry)) = cut.overlapping(start..start + 1).next() {
+                return (end.min(entry.end), if entry.block.is_zero() { Fill::Zeros } else { Fill::Data });
+            }
+            end = cut.entries.range(start..end).next().map_or(end, |(next, _)| *next);
+        }
+        (end, Fill::Below)
+    }
+
     /// Appending these to an empty log gives the same cuts.
     pub fn into_pieces(self, piece_writes: usize) -> Vec<Piece> {
         let mut pieces: Vec<Piece> = Vec::new();
@@ -266,6 +289,9 @@ mod tests {
             log.forget(mark);
             prop_assert_eq!(&log.read(0..BLOCKS), &expected);
             prop_assert_eq!(&log.read(3..7), &expected[3..7]);
+            let fill_of = |block: &Block| if block.is_zero() { Fill::Zeros } else { Fill::Data };
+            let fills = (1..).zip(expected.iter().map(|block| block.as_ref().map_or(Fill::Below, fill_of)));
+            prop_assert_eq!(log.survey(2..BLOCKS - 1), fills.take(BLOCKS as usize - 1).skip(2).collect());
 
             let (cuts, mut copy) = (log.cuts(), Log::default());
             (1..).zip(log.into_pieces(2)).for_each(|(sequence, piece)| copy.append(Time::default(), sequence, piece));

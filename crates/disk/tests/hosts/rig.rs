@@ -215,7 +215,7 @@ impl Rig {
                 self.left.push(host);
             }
             Output::Keep(_) | Output::Overwritten(_) | Output::CancelRead { .. } | Output::CancelImageRead { .. } => {}
-            Output::ReadImage { .. } => unreachable!("these disks are no clones"),
+            Output::ReadImage { .. } | Output::SurveyImage { .. } => unreachable!("these disks are no clones"),
         }
     }
 

@@ -146,7 +146,7 @@ impl Connection {
             if request.command == Command::Disconnect {
                 return Ok(());
             }
-            if let Err(refusal) = self.negotiated.info.check(&request) {
+            if let Err(refusal) = self.negotiated.info.check(&request, self.negotiated.style) {
                 tokio::io::copy(&mut (&mut reader).take(request.payload_bytes() as u64), &mut tokio::io::sink())
                     .await?;
                 self.send(&self.error(&request, refusal.errno, refusal.message)).await;

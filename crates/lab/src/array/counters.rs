@@ -50,7 +50,7 @@ impl Meter {
             Command::Write => &mut counters.write,
             Command::Trim | Command::WriteZeroes => &mut counters.discard,
             Command::Flush => &mut counters.flush,
-            Command::Disconnect | Command::Unknown(_) => &mut counters.other,
+            Command::Disconnect | Command::BlockStatus | Command::Unknown(_) => &mut counters.other,
         };
         count.requests += 1;
         count.ops += u64::from(work.ops());

@@ -6,6 +6,7 @@ mod harness;
 
 mod attachments;
 mod bad_input;
+mod block_status;
 mod boot_traces;
 mod cached_names;
 mod cells;

@@ -66,6 +66,13 @@ impl Map {
         Hand::new(&self.cache).settle(files, Keep::InCache, |hand| resolve(&self.sources, range.clone(), hand)).await
     }
 
+    /// Like `locate`, for as much of the range as one step of a scan takes in.
+    pub async fn locate_first(&self, files: Files<'_, impl Io>, BlockRange { start, end }: BlockRange) -> Vec<Extent> {
+        let step_end = |hand: &mut Hand| self.sources.iter().map(|it| step_end(it, start, hand)).fold(end, u64::min);
+        let end = Hand::new(&self.cache).settle(files, Keep::InCache, step_end).await;
+        self.locate(files, start..end).await
+    }
+
     pub fn scan(&self, range: BlockRange) -> Scan<'_> {
         Scan { sources: &self.sources, rest: range, hand: Hand::new(&self.cache) }
     }

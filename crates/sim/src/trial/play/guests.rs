@@ -208,7 +208,7 @@ impl World {
             (Asked::Forbidden, Reply::Written) => {
                 return Verdict::RevokedWrites.because(format!("{role:?} has written"));
             }
-            (Asked::Flush(_), Reply::Revoked) | (Asked::Read { .. }, Reply::Written) => {
+            (Asked::Flush(_), Reply::Revoked) | (Asked::Read { .. }, Reply::Written) | (_, Reply::Survey(_)) => {
                 return Verdict::FalseReport.because(format!("{id:?} has the wrong kind of answer"));
             }
             _ => {}
