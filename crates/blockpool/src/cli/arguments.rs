@@ -171,15 +171,18 @@ pub enum ArrayCommand {
 
 #[derive(Subcommand)]
 pub enum ImageCommand {
-    /// Copy a raw file to the array as an image
+    /// Copy a disk's file to the array as an image
+    ///
+    /// It may be raw, qcow2, VMDK, VHDX, VHD or VDI, and compressed with gzip, xz, zstd or bzip2. All but a raw file are
+    /// unpacked in TMPDIR, or else in /var/tmp. A file that depends on another, as an overlay does, is refused.
     Import {
         /// The new image's name, and its volume's
         name: String,
-        /// A file or a block device
+        /// A file, a block device or a pipe, or - for standard input
         file: PathBuf,
         #[command(flatten)]
         reuse: ReuseName,
-        /// Accept it even if it looks like qcow2, VMDK, VHDX or another format. Clients will see it unconverted
+        /// Neither unpack nor refuse what looks like another format. Clients will see these very bytes
         // Gains a volume whose content only looks like another format. Off, since a guest would otherwise see a qcow2
         // file's bytes as its disk. Use it when those bytes are meant, as for a released overlay (journal/overlays.md).
         #[arg(long)]

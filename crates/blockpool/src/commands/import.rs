@@ -4,6 +4,7 @@ use super::adopt::Companions;
 use super::disk_names::Heir;
 use super::folders::{compare_home, open_closed};
 use super::limits::{check_name, check_size};
+use super::unpack::{can_unpack, unpack};
 use super::upgrade::ensure_old_daemons_have_ended;
 use super::volumes::open_afresh;
 use super::{Content, Indexing, NameReuse, Operator, image_names};
@@ -14,9 +15,12 @@ use blockpool_block::{DiskRecord, Fingerprint, Image, Volume};
 use blockpool_cluster::etcd::{Claim, Claimed};
 use blockpool_store::Position;
 use std::fs::{File, Metadata};
-use std::io::{Seek, SeekFrom};
+use std::io::{IsTerminal, Seek, SeekFrom, stdin};
+use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::path::Path;
+
+const STANDARD_INPUT: &str = "-";
 
 impl Operator {
     pub async fn import_image(&self, name: &str, path: &Path, content: Content) -> Result<()> {
@@ -31,32 +35,53 @@ impl Operator {
         reuse: NameReuse,
     ) -> Result<()> {
         check_name(name)?;
-        let shown = path.display().to_string();
-        let (file, size_bytes) = open_raw(path).with_context(|| format!("can't read {shown}"))?;
-        let _lock = FileLock::take(&file, Access::ReadOnly).with_context(|| shown.clone())?;
-        check_size(size_bytes).with_context(|| shown.clone())?;
-        let read = async |offset, length| {
-            let mut bytes = vec![0; length];
-            file.read_exact_at(&mut bytes, offset).map(|()| bytes).with_context(|| format!("can't read {shown}"))
-        };
-        let next_data = async |offset| Ok(blockpool_array::next_data(&file, offset..size_bytes));
-        self.check_content(content, &shown, size_bytes, next_data, read).await?;
+        let shown = if path == STANDARD_INPUT { "standard input".into() } else { path.display().to_string() };
+        let (file, known_bytes) = open_source(path).with_context(|| format!("can't read {shown}"))?;
+        let lock = known_bytes.map(|_| FileLock::take(&file, Access::ReadOnly));
+        let (_lock, size_bytes) = (lock.transpose().with_context(|| shown.clone())?, known_bytes.unwrap_or(0));
+        // A header in a device or in a disk's volume is a guest's (R33).
+        let is_packed = known_bytes.is_none()
+            || content == Content::RawOnly
+                && file.metadata()?.is_file()
+                && can_unpack(&file).with_context(|| format!("can't read {shown}"))?
+                && self.drained_disk_in(&file, size_bytes).await?.is_none();
+        if !is_packed {
+            self.check_raw(&file, &shown, size_bytes, content).await?;
+        }
         self.ensure_is_whole(&file).await?;
         let source = self.drained_disk_in(&file, size_bytes).await?;
-        let command = format!("image import NAME {}{}", std::path::absolute(path)?.display(), content.option());
+        let path = if path == STANDARD_INPUT { path.into() } else { std::path::absolute(path)? };
+        let command = format!("image import NAME {}{}", path.display(), content.option());
         let (claims, claim) = (self.claims(), Claim::to_make(command));
         claims.make_way_for_volume(name, &claim).await?;
         let claimed = claims.take(name, &claim).await?;
         self.ensure_no_reader_awaits_with(&claimed, Heir::New, reuse).await?;
         let fill = async {
-            let volume = claims.make_unfilled(&claimed, size_bytes).await?;
-            let digest = self.copy_in_and_index(&file, &volume).await?;
+            let (mut raw, mut raw_bytes, bars) = (file.try_clone()?, size_bytes, self.bars);
+            if is_packed {
+                let unpacked = tokio::task::spawn_blocking(move || unpack(raw, known_bytes, content, bars)).await?;
+                raw = unpacked.with_context(|| format!("can't import {shown}"))?;
+                raw_bytes = raw.metadata()?.len();
+                self.check_raw(&raw, &format!("the content of {shown}"), raw_bytes, content).await?;
+            }
+            let volume = claims.make_unfilled(&claimed, raw_bytes).await?;
+            let digest = self.copy_in_and_index(&raw, &volume).await?;
             let is_unused = self.drained_disk_in(&file, size_bytes).await? == source;
             ensure!(is_unused, "{shown} was used as a disk during the import; stop its VM, and drain it");
             claims.finish_filling(&volume).await.map(|()| (digest, volume))
         };
         let (digest, volume) = claims.or_undo(&claimed, fill).await?;
         self.publish_image(&claimed, volume, Some(digest), reuse).await
+    }
+
+    async fn check_raw(&self, file: &File, shown: &str, size_bytes: u64, content: Content) -> Result<()> {
+        check_size(size_bytes).with_context(|| shown.to_owned())?;
+        let read = async |offset, length| {
+            let mut bytes = vec![0; length];
+            file.read_exact_at(&mut bytes, offset).map(|()| bytes).with_context(|| format!("can't read {shown}"))
+        };
+        let next_data = async |offset| Ok(blockpool_array::next_data(file, offset..size_bytes));
+        self.check_content(content, shown, size_bytes, next_data, read).await
     }
 
     /// Fails for a file of the array that an import or a restore has yet to fill, or that is a left-out disk's volume.
@@ -153,10 +178,17 @@ fn recognizer_of(file: &File) -> Result<impl Fn(&Path) -> bool + use<>> {
     Ok(move |path: &Path| path.metadata().is_ok_and(&is_file) || overlaps(path))
 }
 
-/// Seeking finds the size of a block device too.
-fn open_raw(path: &Path) -> Result<(File, u64)> {
-    let mut file = open_afresh(path)?;
-    ensure!(!file.metadata()?.is_dir(), "it is a folder");
+/// Seeking finds the size of a block device too. A pipe has none.
+fn open_source(path: &Path) -> Result<(File, Option<u64>)> {
+    let mut file =
+        if path == STANDARD_INPUT { stdin().as_fd().try_clone_to_owned()?.into() } else { open_afresh(path)? };
+    let kind = file.metadata()?.file_type();
+    ensure!(!kind.is_dir(), "it is a folder");
+    ensure!(!file.is_terminal(), "it is a terminal");
+    if kind.is_fifo() || kind.is_socket() {
+        return Ok((file, None));
+    }
     let size_bytes = file.seek(SeekFrom::End(0))?;
-    Ok((file, size_bytes))
+    file.rewind()?;
+    Ok((file, Some(size_bytes)))
 }

@@ -181,7 +181,8 @@ fn files_that_are_not_raw_are_refused_and_no_tool_is_advised_that_would_follow_t
         let file = cluster.volumes_dir().join(format).to_str().unwrap().to_owned();
         tool("qemu-img").args(["convert", "-f", "raw", "-O", format, &raw, &file]).succeeds();
         let before = std::fs::read(&file).unwrap();
-        for command in ["image import golden {file}", "image adopt {name}", "disk adopt {name}"] {
+        let import = ["qcow", "qed", "parallels"].contains(&format).then_some("image import golden {file}");
+        for command in ["image adopt {name}", "disk adopt {name}"].into_iter().chain(import) {
             let refusal = cluster.fails(&command.replace("{file}", &file).replace("{name}", format));
             assert!(refusal.contains(&format!("like a {format} file")) && refusal.contains("--as-is"), "{refusal}");
             assert_advises_no_tool(&refusal);
@@ -189,7 +190,8 @@ fn files_that_are_not_raw_are_refused_and_no_tool_is_advised_that_would_follow_t
         assert!(std::fs::read(&file).unwrap() == before, "a refusal changed the {format} file");
     }
     tool("gzip").args(["-k", &raw]).succeeds();
-    let refusal = cluster.fails(&format!("image import golden {raw}.gz"));
+    fs::copy(format!("{raw}.gz"), cluster.volumes_dir().join("gzip")).unwrap();
+    let refusal = cluster.fails("image adopt gzip");
     assert!(refusal.contains("like a gzip file"), "{refusal}");
     assert_advises_no_tool(&refusal);
     for list in ["image list --json", "disk list --json"] {
@@ -197,5 +199,7 @@ fn files_that_are_not_raw_are_refused_and_no_tool_is_advised_that_would_follow_t
     }
 
     cluster.ok("disk adopt qcow2 --as-is");
+    let refusal = cluster.fails(&format!("image import golden {}", cluster.volumes_dir().join("qcow2").display()));
+    assert!(refusal.contains("like a qcow2 file"), "a disk's volume is never converted: {refusal}");
     tool("qemu-img").args(["compare", "-f", "qcow2", "-F", "raw", &cluster.uri(0, "qcow2"), &raw]).succeeds();
 }

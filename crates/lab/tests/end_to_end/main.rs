@@ -52,6 +52,7 @@ mod starting;
 mod status;
 mod stored;
 mod unfenced;
+mod unpacking;
 mod upgrading;
 mod virtual_machines;
 mod write_buffers;

@@ -1,0 +1,131 @@
+//! `image import` of other formats, compressed files and pipes, all made by the real tools.
+
+use crate::harness::{Cluster, MIB, Run, assert_same, program, random_bytes, tool};
+use rustix::fs::inotify;
+use std::fs;
+
+/// In the lab's folder, where `import` is `blockpool image import`.
+fn shell(cluster: &Cluster, script: &str) -> String {
+    let script = format!("import() {{ \"$BLOCKPOOL\" image import \"$@\"; }}\n{script}");
+    let mut bash = tool("bash");
+    bash.env("BLOCKPOOL", program("blockpool")).env("BLOCKPOOL_CONFIG", cluster.config_path());
+    bash.current_dir(cluster.path("")).args(["-euo", "pipefail", "-c", &script]).succeeds()
+}
+
+/// With the file `raw`, which has zeros in its middle and at its end.
+fn start() -> (Cluster, Vec<u8>) {
+    let cluster = Cluster::start();
+    let content = [random_bytes(1, MIB), vec![0; MIB], random_bytes(2, MIB), vec![0; MIB]].concat();
+    cluster.file("raw", &content);
+    (cluster, content)
+}
+
+#[track_caller]
+fn assert_refused(cluster: &Cluster, file: &str, reason: &str) {
+    let refusal = cluster.fails(&format!("image import golden {}", cluster.path(file)));
+    assert!(refusal.contains(reason), "{file}: {refusal}");
+    assert_eq!(cluster.ok("image list --json").trim(), "[]");
+}
+
+#[test]
+fn each_format_and_compression_gives_the_same_image_from_a_file_and_from_a_pipe() {
+    let (cluster, content) = start();
+    let ways = [
+        "cp raw packed",
+        "qemu-img convert -O qcow2 raw packed",
+        "qemu-img convert -O qcow2 -c -o compat=0.10 raw packed",
+        "qemu-img convert -O qcow2 -o preallocation=metadata raw packed",
+        "qemu-img convert -O vmdk raw packed",
+        "qemu-img convert -O vmdk -o subformat=streamOptimized raw packed",
+        "qemu-img convert -O vhdx raw packed",
+        "qemu-img convert -O vpc -o force_size raw packed",
+        "qemu-img convert -O vdi raw packed",
+        "qemu-img convert -O qcow2 raw inner; xz -0 <inner >packed",
+    ];
+    // In two streams, as parallel compressors write them.
+    let in_halves = |tool| format!("(head -c 2M raw | {tool} -1; tail -c 2M raw | {tool} -1) >packed");
+    let ways = ways.map(String::from).into_iter().chain(["gzip", "xz", "zstd", "pzstd", "bzip2"].map(in_halves));
+    for (number, way) in ways.enumerate() {
+        shell(&cluster, &format!("{way}; import file{number} packed; cat packed | import pipe{number} -"));
+        for image in ["file", "pipe"] {
+            assert_same(&way, &cluster.content(&cluster.uri(0, &format!("{image}{number}"))), &content);
+        }
+    }
+}
+
+#[test]
+fn as_is_unpacks_nothing() {
+    let (cluster, _) = start();
+    shell(&cluster, "qemu-img convert -O qcow2 raw q; gzip <raw >g; import q q --as-is; import g <(cat g) --as-is");
+    for name in ["q", "g"] {
+        let file = fs::read(cluster.path(name)).unwrap();
+        assert_same(name, &cluster.connect(0, name).read(0, file.len()), &file);
+    }
+}
+
+#[test]
+fn no_file_that_a_header_names_is_opened() {
+    let (cluster, _) = start();
+    let script = r#"
+mkdir other
+for format in raw vmdk; do qemu-img convert -O $format raw other/$format; done
+qemu-img create -f qcow2 -F raw -b "$PWD/other/raw" overlay; gzip -k overlay
+qemu-img create -f qcow2 -o "data_file=$PWD/other/data,data_file_raw=on" external 1M
+qemu-img create -f vmdk -F vmdk -b "$PWD/other/vmdk" child
+qemu-img create -f vmdk -o subformat=monolithicFlat other/list.vmdk 1M
+sed "s|list-flat|$PWD/other/&|" other/list.vmdk >list
+# A sparse file with no capacity of its own, and that list as its descriptor.
+qemu-img create -f vmdk embedded 1M
+dd if=list of=embedded seek=1 conv=notrunc; dd if=/dev/zero of=embedded bs=1 seek=12 count=8 conv=notrunc
+qemu-img create -f vpc differencing 1M; printf '\4' | dd of=differencing bs=1 seek=63 conv=notrunc
+"#;
+    shell(&cluster, script);
+    let watch = inotify::init(inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC).unwrap();
+    inotify::add_watch(&watch, cluster.path("other"), inotify::WatchFlags::OPEN).unwrap();
+    let was_opened = || rustix::io::read(&watch, &mut [0; 4096]).is_ok();
+    for file in ["overlay", "overlay.gz", "external", "child", "list", "embedded", "differencing"] {
+        assert_refused(&cluster, file, "depends on another file");
+        assert!(!was_opened(), "{file}");
+    }
+    for file in ["overlay", "external", "child", "list", "embedded"] {
+        shell(&cluster, &format!("qemu-img convert -O raw {file} followed"));
+        assert!(was_opened(), "qemu-img alone follows the name in {file}");
+    }
+}
+
+#[test]
+fn what_is_no_whole_disk_is_refused_and_leaves_the_name_free() {
+    let (cluster, _) = start();
+    shell(&cluster, "tar cf tar raw; gzip -k tar; python3 -m zipfile -c zip raw; echo '<!DOCTYPE html>Gone' >page");
+    for file in ["tar", "tar.gz", "zip", "page"] {
+        assert_refused(&cluster, file, "is no disk");
+    }
+    for tool in ["gzip", "xz", "zstd", "bzip2"] {
+        shell(&cluster, &format!("{tool} -1 <raw >{tool}; truncate -s -2 {tool}"));
+        assert_refused(&cluster, tool, "can't be read to its end");
+    }
+    for format in
+        ["qcow2", "qcow2 -c", "vmdk", "vmdk -o subformat=streamOptimized", "vhdx -o block_size=1M", "vpc", "vdi"]
+    {
+        for lost in ["20K", "1500K"] {
+            let file = format!("{}-{lost}", format.replace(' ', ""));
+            shell(
+                &cluster,
+                &format!("head -c 3M raw >full; qemu-img convert -O {format} full {file}; truncate -s -{lost} {file}"),
+            );
+            assert_refused(&cluster, &file, "can't import");
+        }
+    }
+    shell(&cluster, "qemu-img convert -O vmdk -o subformat=twoGbMaxExtentSparse raw split.vmdk");
+    assert_refused(&cluster, "split-s001.vmdk", "can't import");
+    assert!(shell(&cluster, "! true | import golden - 2>&1").contains("not 0 bytes"));
+    shell(&cluster, "import golden raw");
+}
+
+#[test]
+fn a_terminal_shows_the_progress() {
+    let (cluster, _) = start();
+    let script = r#"qemu-img convert -O qcow2 raw q; TERM=xterm script -qec '"$BLOCKPOOL" image import q q' /dev/null"#;
+    let shown = shell(&cluster, script);
+    assert!(["reading [", "converting [", "importing ["].iter().all(|bar| shown.contains(bar)), "{shown}");
+}
