@@ -12,7 +12,6 @@ where they read the image and the block map. A plain disk's volume alone must st
 | `mount.rs`: `flushing_a_redo_log_flushes_the_name_…` | A flushed log doesn't lose its name in a power cut | deleted | Nobody else makes an owner's files now. `folders::the_slow_mount_keeps_the_contract_and_what_it_has_answered` cuts the power after a create and a flush |
 | `scenarios.rs`: all | Every byte is right, on the array too | kept | Clones are layered, and the check reads their folders. In `isolation` the culprit's folder hangs, where its volume did |
 | `fleet`: `a_storm_on_three_machines_…`, `a_destroyed_machines_disks_…` | The check finds lost writes | ported | The image's content is put back through a host, since there is no volume to write it to |
-| `stand_in_array.rs`: `clones_match_a_model_…` | Deleted volumes leave nothing | kept | The array's folder also has `.patterns` |
 | `file_back_end`: the two `…_is_applied_only_…` | A volume waits for a fence | kept | Renamed to `…_is_written_back_only_…` |
 | `virtual_machines`: `a_vm_on_…`, `after_a_power_cut_…` | The guest's file system is clean on the array | ported | `e2fsck` gets the export, since a clone has no volume. The reopen may print its outcome |
 | `package`: `the_program_reads_no_variable_…` | No hook for tests | kept | It searches the new crates |

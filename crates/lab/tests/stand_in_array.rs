@@ -173,10 +173,8 @@ async fn clones_match_a_model_through_any_requests_and_restarts() {
         for (volume, _) in models {
             array.delete(&volume.name, volume.id).await.unwrap();
         }
-        let mut left: Vec<_> =
-            std::fs::read_dir(server.dir.path()).unwrap().map(|it| it.unwrap().file_name()).collect();
-        left.sort();
-        assert_eq!(left, [".marker", ".patterns"]);
+        let left: Vec<_> = std::fs::read_dir(server.dir.path()).unwrap().map(|it| it.unwrap().file_name()).collect();
+        assert_eq!(left, [".marker"]);
     }
 }
 

@@ -126,7 +126,7 @@ impl Options {
         ensure!(self.bandwidth != Some(ByteSize(0)), "--bandwidth must be more than 0");
         let volumes = Volumes::load(self).with_context(|| format!("can't use {}", self.dir.display()))?;
         let (sessions, budget, meter) = (Sessions::default(), Arc::new(Budget::new(self)), Arc::<Meter>::default());
-        let patterns = self.store_patterns.then(|| Patterns::open(&self.dir)).transpose()?;
+        let patterns = self.store_patterns.then(|| Patterns::new(&self.dir));
         let export = |folder| Mounts::new(folder, self, budget.clone(), meter.clone(), patterns.clone());
         let mounts = self.export.as_deref().map(export).transpose().context("can't use the exported folder")?;
         let (folders, notices) = (FolderFiles::open(self, patterns)?, Notices::new(&self.dir));

@@ -20,9 +20,8 @@ pub(super) struct Patterns {
 }
 
 impl Patterns {
-    pub fn open(array_folder: &Path) -> io::Result<Patterns> {
-        let lists = array_folder.join(".patterns");
-        fs::create_dir_all(&lists).map(|()| Patterns { lists })
+    pub fn new(array_folder: &Path) -> Patterns {
+        Patterns { lists: array_folder.join(".patterns") }
     }
 
     /// `bytes` are whole blocks, and `offset` is the start of one.
@@ -61,6 +60,9 @@ impl Patterns {
     }
 
     fn list_of(&self, file: &File, create: bool) -> io::Result<Option<File>> {
+        if create && !self.lists.exists() {
+            fs::create_dir_all(&self.lists)?;
+        }
         let metadata = file.metadata()?;
         let birth = metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
         let name = format!("{}-{}", metadata.ino(), birth.unwrap_or_default().as_nanos());
