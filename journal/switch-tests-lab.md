@@ -19,7 +19,7 @@ where they read the image and the block map. A plain disk's volume alone must st
 | `nfs`: `the_export_fills_up` | On a full array reads and a delete work, and the drain then ends | ported | The deleted disk takes 512 MiB, where it took 8. Batches now leave room to the cleaner, and with 8 MiB freed the drain failed |
 | `nfs`: `etcd_is_lost_and_then_the_owners_daemon` | No acknowledged write is lost | ported | The peer's rescue file brings the disk back, so it needs no reopen. The wording of `recover` is no longer matched |
 | `interrupted_commands`: `disk reopen` with a damaged redo log, and of a linked clone | Damage is given up only once shown, and a second run finishes | ported | The damage is old files under a later head, for a plain disk and a layered clone |
-| `interrupted_commands`: `disk restore` and `disk release` of a linked clone | As for every command | kept | The clone is layered. The other `disk release` is now of a plain clone |
+| `interrupted_commands`: `disk restore` and `disk release` of a linked clone | As for every command | ported | The clone is layered. Halfway, its whole content may be in a draft that lacks the name yet, if `status` says so. The other `disk release` is now of a plain clone |
 | `interrupted_commands`: `disk adopt --volume-only` | The same | ported | The volume comes back alone, since no redo log lies beside it |
 | `interrupted_commands`: `upgrade`, `recover`, `fence` | The same | ported | A clone of 0.1.0 becomes a plain disk with no image. Attachments outlast a recovery, so the subject is detached before it is deleted. The fence comes once the host is missed, where it came once a ring was opened |
 | `interrupted_commands`: all | A clean disk is whole on the array | ported | Its export is always compared. Its volume is too, unless it is listed with `needs_upkeep`, as after `evacuate`. The count of leftovers takes in folders and heads, but not segments. Nor witnesses, which are never removed, as it left out records before |

@@ -339,10 +339,21 @@ impl<'a> Bench<'a> {
     /// While a command is half done, whatever is listed is whole, and data that the command is to keep is there.
     fn check_halfway(&self, subject: &Subject) -> Result<()> {
         if self.case.reach == Reach::Subject {
-            let found = Listing::of(self.site)?.state(self.site, &subject.name)?;
+            let mut found = Listing::of(self.site)?.state(self.site, &subject.name)?;
+            if found.kind == Kind::Nothing && self.is_in_a_draft(subject)? {
+                found = subject.after.clone();
+            }
             ensure!(subject.may_be_halfway(&found), "{} is {found:?}, on its way to {:?}", subject.name, subject.after);
         }
         Ok(())
+    }
+
+    /// A layered disk ends before its copy gets the name. `status` must then say that the release is unfinished.
+    fn is_in_a_draft(&self, Subject { after, .. }: &Subject) -> Result<bool> {
+        let mut drafts =
+            paths_under(&self.site.volume(".")).into_iter().filter(|it| it.starts_with("_blockpool-draft-"));
+        let is_whole = drafts.any(|draft| std::fs::read(self.site.volume(&draft)).is_ok_and(|it| it == after.content));
+        Ok(after.kind == Kind::Volume && is_whole && self.site.query("status")?.contains("being removed"))
     }
 
     /// Reads every byte of the bystanders and of these subjects. Earlier subjects must be listed as they were.
