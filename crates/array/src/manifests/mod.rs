@@ -105,6 +105,12 @@ pub async fn retire(array: &Array, volume: VolumeId) -> Result<(), Error> {
     Ok(())
 }
 
+/// Whether the identity has a manifest that counts, even after a power cut. It must have been seen before the call.
+pub async fn is_durable(array: &Array, volume: VolumeId) -> Result<bool, Error> {
+    array.flush_names().await?;
+    array.has_manifest(ManifestName::first(volume)).await
+}
+
 /// Whether the identity has no manifest that counts, even after a power cut.
 pub async fn is_retired(array: &Array, volume: VolumeId) -> Result<bool, Error> {
     let is_there = || array.has_manifest(ManifestName::first(volume));

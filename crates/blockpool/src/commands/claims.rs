@@ -122,6 +122,8 @@ impl Claims<'_> {
                 Some(Newest { name, content: Err(why) }) => {
                     bail!("{name} {why}; put it back, or if {} is not wanted, remove that file", found.name)
                 }
+                // Its writer may have been killed before the flush, which this question makes.
+                Some(_) if !manifests::is_durable(self.array, left.volume).await? => None,
                 newest => newest.and_then(|newest| newest.content.ok()),
             },
             _ => None,
