@@ -401,7 +401,10 @@ impl<'a> Bench<'a> {
             site.note(format!("the operator removes the file {name}"));
             std::fs::remove_file(site.volume(name))?;
         }
-        self.run_again(subject)?;
+        // What a damaged disk has lost may be told otherwise now, and must then be accepted anew (R28).
+        if let Some((_, code)) = self.run_again(subject)?.said.rsplit_once("--accept-damage ") {
+            site.run(&self.case.command.replace("NAME", name).replace("CODE", code))?;
+        }
         self.conclude(subject)?;
         Listing::of(site)?.ensure(site, name, &subject.after).map(|()| subject.after.clone())
     }
