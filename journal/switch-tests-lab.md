@@ -23,4 +23,5 @@ where they read the image and the block map. A plain disk's volume alone must st
 | `interrupted_commands`: `disk adopt --volume-only` | The same | ported | The volume comes back alone, since no redo log lies beside it |
 | `interrupted_commands`: `upgrade`, `recover`, `fence` | The same | ported | A clone of 0.1.0 becomes a plain disk with no image. Attachments outlast a recovery, so the subject is detached before it is deleted. The fence comes once the host is missed, where it came once a ring was opened |
 | `interrupted_commands`: all | A clean disk is whole on the array | ported | Its export is always compared. Its volume is too, unless it is listed with `needs_upkeep`, as after `evacuate`. The count of leftovers takes in folders and heads, but not segments. Nor witnesses, which are never removed, as it left out records before |
+| `interrupted_commands`: `disk delete`, `disk release` | What is listed can be read | ported | A disk whose last head is on the array, and not yet in etcd, is listed until a host looks at it. It must be unlisted once a read has been refused |
 | `scripts/time-failover` | None: it timed a failover with 100 MB to apply | deleted | `run storm-kill` and `run backlog-crash` |

@@ -122,7 +122,15 @@ impl Listing {
                 }
                 _ => {}
             }
-            if let Some(content) = site.read(name, READ_WITHIN)? {
+            let read = site.read(name, READ_WITHIN);
+            // A disk ends on the array. If its remover was stopped then, etcd learns of that only from this read (S7).
+            if read.is_err() && matches!(kind, Kind::Disk { .. }) {
+                *self = Listing::of(site)?;
+                if !self.kind(site, name).is_listed() {
+                    continue;
+                }
+            }
+            if let Some(content) = read? {
                 let state = kind.holding(content);
                 if self.disks.get(name).is_none_or(|disk| disk["state"] == "clean") {
                     let volume = Kind::Volume.holding(on_array()?);
