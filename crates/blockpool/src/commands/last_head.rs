@@ -14,6 +14,8 @@ use tokio::time::timeout;
 
 /// A host that runs answers through the array well within this time.
 const FENCE_WITHIN: Duration = Duration::from_secs(10);
+/// About what a write takes on a busy array.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 /// A disk's head, as the array and etcd had it.
 #[derive(Clone)]
@@ -105,7 +107,16 @@ impl Operator {
     }
 
     async fn fence_session(&self, session: SessionId) -> Result<()> {
-        if let Ok(Ok(())) = timeout(FENCE_WITHIN, self.array.fence(session)).await {
+        let fence = async {
+            loop {
+                match self.array.fence(session).await {
+                    // The host has answered, and its last writes are on their way.
+                    Err(blockpool_array::Error::StillWriting { .. }) => tokio::time::sleep(ASK_AGAIN_AFTER).await,
+                    fenced => return fenced,
+                }
+            }
+        };
+        if let Ok(Ok(())) = timeout(FENCE_WITHIN, fence).await {
             return Ok(());
         }
         let host = self.array.holder_of(session).await?.unwrap_or_else(|| "HOST".into());
