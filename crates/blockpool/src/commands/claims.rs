@@ -269,7 +269,12 @@ impl Claims<'_> {
 
     /// NFS keeps a folder while this machine has one of its files open. Once its head is gone it is no disk (D11).
     async fn remove_folder(&self, disk: DiskId) -> Result<()> {
-        match self.array.folder(FolderOp::RemoveFolder { folder: Folder::Disk(disk) }).await {
+        let remove = || self.array.folder(FolderOp::RemoveFolder { folder: Folder::Disk(disk) });
+        // An error that only passes must not leave the folder behind.
+        if remove().await.is_ok() {
+            return Ok(());
+        }
+        match remove().await {
             Err(_) if self.array.folder(FolderOp::ReadHead { disk }).await == Err(FolderError::Missing) => Ok(()),
             removed => Ok(removed.map(drop)?),
         }
