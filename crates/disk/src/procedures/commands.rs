@@ -37,7 +37,12 @@ pub(crate) async fn run(disk: &Disk, command: Command) -> Result<Outcome> {
             check_not_served_elsewhere(disk).await?;
             insist(disk, Aim::Switch { switches, seen }).await
         }
-        Command::Drain => drain(disk).await,
+        Command::Drain => {
+            let drained = drain(disk).await?;
+            // It has opened the files even of a closed disk.
+            super::steward::close_unneeded(disk).await;
+            Ok(drained)
+        }
         Command::Tidy => match look(disk).await? {
             head if head.tenure == Tenure::Closed => tidy::run(disk, head).await,
             _ => own(disk).await,

@@ -39,32 +39,43 @@ pub(crate) async fn run(disk: Disk) {
     shared.io.folder(FolderOp::Close { folder }).await.ok();
 }
 
-/// An open file keeps its space when it is deleted, and on NFS its folder too. So a host lets go of the home volume as
-/// soon as it has lost the disk, and of all files once it has no log and no client of it.
-async fn close_files(disk: &Disk) {
-    #[derive(Clone, Copy, PartialEq, PartialOrd)]
-    enum Need {
-        Nothing,
-        Folder,
-        Everything,
-    }
-    let need = |state: &State| match state.head() {
+/// Which of a disk's files a host has a use for. An open file keeps its space when it is deleted, and on NFS its folder too.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Need {
+    Nothing,
+    Folder,
+    Everything,
+}
+
+fn need(disk: &Disk, state: &State) -> Need {
+    match state.head() {
         Some(head) if head.tenure == Tenure::Deleted => Need::Nothing,
         Some(head) if head.owner() == Some(disk.io.me) => Need::Everything,
+        // A flush doesn't vouch for writes from before a close.
+        Some(head) if head.tenure == Tenure::Closed && head.needs_upkeep && state.tidier.is_some() => Need::Everything,
         _ if is_unused(state) => Need::Nothing,
         _ => Need::Folder,
-    };
+    }
+}
+
+async fn close_files(disk: &Disk) {
     let mut before = Need::Nothing;
     loop {
-        let now = disk.until(|state| Some(need(state)).filter(|now| *now != before)).await;
-        let home = disk.state().last_view.as_ref().and_then(|view| view.description().home.clone());
-        if let Some(home) = home.filter(|_| now < before) {
-            disk.io.array(ArrayOp::Close { volume: home.volume }).await.ok();
+        let now = disk.until(|state| Some(need(disk, state)).filter(|now| *now != before)).await;
+        if now < std::mem::replace(&mut before, now) {
+            close_unneeded(disk).await;
         }
-        if now == Need::Nothing {
-            disk.io.folder(FolderOp::Close { folder: Folder::Disk(disk.id()) }).await.ok();
-        }
-        before = now;
+    }
+}
+
+pub(crate) async fn close_unneeded(disk: &Disk) {
+    let home = disk.state().last_view.as_ref().and_then(|view| view.description().home.clone());
+    let needed = || need(disk, &disk.state());
+    if let Some(home) = home.filter(|_| needed() < Need::Everything) {
+        disk.io.array(ArrayOp::Close { volume: home.volume }).await.ok();
+    }
+    if needed() == Need::Nothing {
+        disk.io.folder(FolderOp::Close { folder: Folder::Disk(disk.id()) }).await.ok();
     }
 }
 
