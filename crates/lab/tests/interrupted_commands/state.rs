@@ -125,8 +125,9 @@ impl Listing {
             let read = site.read(name, READ_WITHIN);
             // A disk ends on the array. If its remover was stopped then, etcd learns of that only from this read (S7).
             if read.is_err() && matches!(kind, Kind::Disk { .. }) {
-                *self = Listing::of(site)?;
-                if !self.kind(site, name).is_listed() {
+                let later = Listing::of(site)?;
+                if !later.kind(site, name).is_listed() {
+                    *self = later;
                     continue;
                 }
             }
