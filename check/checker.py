@@ -99,7 +99,7 @@ class Checker:
     def __init__(self):
         self.verdicts, self._disks, self._requests, self._times = Verdicts(), {}, {}, [0]
         self._on_trial, self._errors_allowed_until, self._too_few = [], 0, None
-        self._timed, self._bystanders_now, self._strays = {}, [], set()
+        self._timed, self._bystanders_now, self._strays, self._moved_at = {}, [], set(), {}
 
     def judge(self, events):
         for self._line, event in enumerate(events, 1):
@@ -157,6 +157,8 @@ class Checker:
     def _connected(self, event):
         disk = self._disks[event["disk"]]
         self.verdicts.figures["moves of guests"] += disk.host not in (None, event["host"])
+        if disk.host != event["host"]:
+            self._moved_at[disk.name] = self._line
         disk.host = event["host"]
 
     def _attached(self, event):
@@ -216,7 +218,9 @@ class Checker:
             disk.safe_moments.append((self._line, number))
 
     def _acknowledge(self, answer, request, disk, write, places, history):
-        if self._too_few and answer["host"] in self._too_few[0] and min(answer["sent"], write.number) > self._too_few[1]:
+        # A destination that repeats its source's write is answered if the disk has those bytes, as after a rescue (A5).
+        is_repeated = self._moved_at.get(disk.name, 0) > write.number
+        if not is_repeated and self._too_few and answer["host"] in self._too_few[0] and min(answer["sent"], write.number) > self._too_few[1]:
             self._add([P.NEEDS_PEERS], f"{answer['host']} acknowledged write {write.number} with too few peers")
         if history is not disk.writes:
             return  # It is from before a loss.

@@ -11,7 +11,7 @@ so a drain succeeded on a volume that was not the disk, and a release was refuse
 | A rescue that holds the right blocks | Any host would take it for a holder's log |
 | **The new epoch starts with a log of the right blocks** | Chosen. It changes nothing that a guest reads, and the usual write-back mends the volume |
 
-What it leaves, none of which has a test:
+The volume's copy of those writes may be the only one, so an operator who wants them copies it first. What else it leaves, of which the first and the last are among the known issues:
 
 - A plain clone's blocks must fit into the host's memory for logs. Otherwise the reopen is refused, and advises a restore.
 - Such a reopen waits for N peers.

@@ -121,8 +121,8 @@ impl Operator {
         }
         let host = self.array.holder_of(session).await?.unwrap_or_else(|| "HOST".into());
         bail!(
-            "{host} may still write to its volume; reconnect it, or reboot it and start its daemon, or make sure that it \
-             is off and run `blockpool fence {host} --powered-off`"
+            "it waits for {host} to be fenced, which may still write to its volume; reconnect it, or reboot it and \
+             start its daemon, or make sure that it is off and run `blockpool fence {host} --powered-off`"
         )
     }
 

@@ -9,15 +9,18 @@ use std::time::Duration;
 /// Together these are about as long as the failure detector bears a peer's silence.
 const TRIES: usize = 3;
 pub(crate) const REPEAT_AFTER: Duration = Duration::from_millis(250);
+/// A page of a log has up to 1 MiB, and each repeat sends it again. This gives it 2 s.
+const MOST_DOUBLINGS: u32 = 3;
 
 /// None if the host is silent. A repeated question must have the same tag, so that the work is done once.
 pub(crate) async fn ask(disk: &Disk, host: Incarnation, tag: u64, epoch: Epoch, question: Question) -> Option<Answer> {
+    let doublings = if let Question::Page { .. } = question { disk.state().late_logs.min(MOST_DOUBLINGS) } else { 0 };
     for _ in 0..TRIES {
         if disk.peers.borrow().is_gone(host) {
             break;
         }
         disk.io.send(host, Message::Ask { tag, log: disk.log_id(epoch), question: question.clone() });
-        if let Some(answer) = disk.io.within(REPEAT_AFTER, disk.io.host_calls.wait(tag)).await {
+        if let Some(answer) = disk.io.within(REPEAT_AFTER * (1 << doublings), disk.io.host_calls.wait(tag)).await {
             if let Answer::NotHere(Some(head)) = &answer {
                 disk.learn(head);
             }

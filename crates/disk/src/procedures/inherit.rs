@@ -51,6 +51,8 @@ pub(crate) async fn inherit(disk: &Disk, head: &Head) -> Result<Inheritance, Tro
             return Ok(log);
         }
     }
+    let has_member = head.holders().any(|host| host != me && disk.peers.borrow().is_member(host));
+    disk.state().late_logs += u32::from(has_member);
     Err(rescued.map_or_else(Trouble::from, |_| Trouble::NoHolder(head.holders().collect())))
 }
 

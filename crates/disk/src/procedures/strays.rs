@@ -59,7 +59,8 @@ async fn lacking(
     for extent in extents {
         let mut wanted = Gathering::new(extent.range.start, extent.range.clone().map(|_| None).collect());
         wanted.fill_from(disk, view).await;
-        let wanted = wanted.finish().ok_or_else(|| Trouble::Array("its image can't be read".into()))?;
+        let why = "its image can't be read, and is needed to take the lost writes off its volume";
+        let wanted = wanted.finish().ok_or_else(|| Trouble::Array(why.into()))?;
         let differs = |(address, block): &(u64, Block)| found.get((address - range.start) as usize) != Some(block);
         lacking.extend(extent.range.zip(wanted).filter(differs));
     }

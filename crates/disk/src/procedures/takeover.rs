@@ -69,6 +69,7 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
     let next = next.await?;
     rename(disk, &head, &next).await?;
     disk.io.stats().takeovers += 1;
+    disk.state().late_logs = 0;
     logging::start(disk, next.epoch);
     if witness(disk, &next).await?.is_some() {
         return Err(Trouble::Contended.into());

@@ -76,6 +76,8 @@ pub(crate) struct State {
     pub orders: VecDeque<(Aim, oneshot::Sender<Result<Head, CommandError>>)>,
     /// A request can't be answered under this head, so this host should open the disk.
     pub stuck_at: Option<Epoch>,
+    /// Takeovers in a row in which no holder that is a member gave its log in time, as on a slow link.
+    pub late_logs: u32,
     pub troubles: Troubles,
     /// The last one that was used here. It saves opening the same position again.
     pub last_view: Option<View>,

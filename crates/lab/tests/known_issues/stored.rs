@@ -25,4 +25,6 @@ scripts! {
     restore_from_own_array_ignores_etcd, [], Fixed;
     bad_block_stops_export, [], Open("block 0 of the home volume");
     bad_volume_block_advises_reopen, [], Open("was misled: 1");
+    plain_clone_cannot_be_reopened, [], Open("memory to undo");
+    power_cut_keeps_given_up_writes, [], Open("not the disk.s: [1-9]");
 }

@@ -67,7 +67,7 @@ pub fn a_dead_host_and_a_killed_writer_lose_nothing(guide: &Procedure) {
     );
     site.sh("hv1", &kill_in_a_write);
     site.control("array", async |array| array.heal_mounts(None).await);
-    site.sh(ANY, "until [[ $(blockpool status) = *'evacuate HOST'* ]]; do sleep 0.5; done");
+    site.sh(ANY, "until [[ $(blockpool status) = *'evacuate HOST --disconnect'* ]]; do sleep 0.5; done");
     let (_, content) = vm4.stop();
 
     let advice = site.start(ANY, guide.quoted("--disconnect").with("HOST", "hv1").script()).finish().stderr;

@@ -7,7 +7,7 @@ use crate::trial::model::subject::Subject;
 use crate::trial::model::verdict::{Checked, Verdict};
 use blockpool_block::AttachmentChange::{self, HandoverFrom, HandoverTo};
 use blockpool_block::{Attachments, Block, DiskId, Folder, HeadName};
-use blockpool_disk::{Head, Tenure};
+use blockpool_disk::{Head, Prospect, Tenure};
 use blockpool_store::testing::MemoryArray;
 use blockpool_store::{Content, End, HomeOp, PageCache, Position, Purpose, View, check, find_end};
 use futures::executor::block_on;
@@ -61,8 +61,12 @@ impl World {
         }
         // A detach may close a disk at the same position, and leaves the other token as it is.
         let is_detach = to.attachments != from.attachments && to.attachments != Attachments::default();
-        let is_reopen = to.tenure == Tenure::Closed && to.attachments_since == to.epoch.number && !is_detach;
-        if is_reopen && subject.prospects.iter().any(|it| it.head == from && it.position == to.base) {
+        let is_reopen = |it: &Prospect| {
+            // It stays open for a log that takes the lost writes off the home volume.
+            let may_stay_open = to.attachments.is_empty() && (it.witnessed.is_some() || it.lost.is_some());
+            it.head == from && it.position == to.base && (to.tenure == Tenure::Closed || may_stay_open)
+        };
+        if to.attachments_since == to.epoch.number && !is_detach && subject.prospects.iter().any(is_reopen) {
             self.accept_reopen(index, &from, &to)?;
         }
         if to.tenure == Tenure::Deleted {
