@@ -151,7 +151,20 @@ impl Claims<'_> {
             Ok(self.array.probe().await?)
         };
         self.or_undo(claimed, write).await?;
-        self.publish(claimed, manifest).await
+        let Err(error) = self.publish(claimed, manifest).await else { return Ok(()) };
+        // Another run publishes what has a manifest, and then says that it exists already. So this one is its maker.
+        if self.is_published_anyway(claimed).await.unwrap_or(false) { Ok(()) } else { Err(error) }
+    }
+
+    async fn is_published_anyway(&self, Claimed { name, claim }: &Claimed) -> Result<bool> {
+        while let Some(found) = self.etcd.name(name).await?.filter(|it| it.named.identity() == claim.volume) {
+            match &found.named {
+                Named::Claimed(now) if now.stage == Stage::Making => _ = self.settle(&found, now).await?,
+                Named::Claimed(_) => break,
+                Named::Image(_) | Named::Disk(_) => return Ok(true),
+            }
+        }
+        Ok(false)
     }
 
     async fn publish(&self, claimed: &Claimed, manifest: Manifest) -> Result<()> {

@@ -154,7 +154,7 @@ impl Cluster {
     }
 
     pub fn metrics(&self, host: usize) -> Metrics {
-        scrape(&self.lab.hosts()[host].metrics).unwrap()
+        self.lab.metrics(Node::Host(host)).unwrap()
     }
 
     pub fn array_metrics(&self) -> Metrics {
