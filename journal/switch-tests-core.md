@@ -227,3 +227,18 @@ The crate's unit tests went with the types that they tested. `disk` and `store` 
 |---|---|---|
 | `overwrites_that_fit_the_reserve_are_applied_on_a_full_array_wherever_the_ring_has_got_to`, `a_durable_flush_on_a_full_array_does_not_wait_for_a_block_map_that_has_no_room`, `holes_between_overwrites_are_not_filled_on_a_full_array`, `without_hole_punching_a_ring_grows_no_larger_than_its_peak`, `a_new_owner_frees_what_former_owners_have_left_in_the_ring` | deleted | There is no ring, and P28 and P29 are reworded. `full::`, and `store::space_follows_live_data…` |
 | `a_redo_log_never_takes_the_room_that_applying_it_needs` † | ported | `full::a_plain_disk_whose_segments_have_filled_the_array_is_still_drained`. The array is 30 times as large, so that it holds several segments |
+
+## Changed as the parts came together
+
+These are later than [the review](switch-tests-review.md).
+
+| Test | Change | Why |
+|---|---|---|
+| `a_drain_returns_although_its_disk_leaves_every_owner_with_a_backlog` | Expected to fail | [Write-back in rounds](write-back-in-rounds.md) |
+| `a_stream_of_new_data_costs_…`, both | Expected to fail at the limit for reads, which is unchanged. The other limits and the content are checked first | Every write is read back |
+| The check's P1 | **Weaker:** it excuses a write that a guest repeats after a move | `partitions` failed on three writes that a migration's destination repeated. The disk had those bytes, so A5 answered them |
+| The simulator's check of heads | Knows a reopen that leaves the disk open | [Given-up writes](undoing-given-up-writes.md) |
+| `harm_during_a_power_cut_…` | **Weaker:** once the harm is undone, it repeats the reopen until that succeeds | A host reports its last trouble until it looks again |
+| `drain-passes-failing-volume` | Takes either of two refusals, and now demands the exit code | The owner may be the first to meet the failure |
+| `a_dead_host_and_a_killed_writer_lose_nothing` | Waits for the exact advice, and finds the reminder to reboot on stdout | `evacuate` now succeeds there |
+| The harness's `metrics` | Scrapes inside the lab's network | It had called a namespace's address from outside |

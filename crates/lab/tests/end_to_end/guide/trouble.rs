@@ -70,7 +70,7 @@ pub fn a_dead_host_and_a_killed_writer_lose_nothing(guide: &Procedure) {
     site.sh(ANY, "until [[ $(blockpool status) = *'evacuate HOST --disconnect'* ]]; do sleep 0.5; done");
     let (_, content) = vm4.stop();
 
-    let advice = site.start(ANY, guide.quoted("--disconnect").with("HOST", "hv1").script()).finish().stderr;
+    let advice = site.start(ANY, guide.quoted("--disconnect").with("HOST", "hv1").script()).finish().stdout;
     assert!(advice.contains("reboot it now"), "{advice}");
     site.power_off(&["hv1"]);
     site.power_on(&["hv1"]);
