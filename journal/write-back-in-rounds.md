@@ -46,3 +46,5 @@ Now the epoch before counts if it was the same host's.
 
 - A new owner's pass takes in all that has been written so far. So a drain still has no end if the disk keeps moving *and* each stay leaves more than it writes back.
 - A write-through write takes about 300 ms on an array with a latency of 5 ms, and the shortest round with its commit over 140 ms. A guest that is restarted every 150 ms gets no answer, with or without a backlog. It was a wrong guess that the backlog was the cause.
+- The check's `two_programs` (mount, N = 1, seed 2002), which showed the first problem, still has a drain with no end in twice 90 s. Its disk got 320 attachment commands in 200 s, on a debug build and an overloaded machine. Its stays may be shorter than a takeover and a round, but that was not traced.
+- In `trims_in_turns` (mount, N = 2, seed 2001) the drain now takes 10 s. The `disk release` of that 64 GiB disk, later in the episode, had no end in twice 90 s on the same machine, which was not traced either.
