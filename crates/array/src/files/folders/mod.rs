@@ -127,7 +127,9 @@ impl Folders {
             }
             FolderOp::RemoveFolder { folder } => {
                 self.close(*folder);
-                if_present(place_of(*folder).if_there(remove)).map(drop).map(done)
+                if_present(place_of(*folder).if_there(remove))?;
+                // Also if it was gone, since an earlier removal may have ended before this.
+                if_present(disks.sync()).map(drop).map(done)
             }
             FolderOp::ReadHead { disk } => head::read(&place_of_disk(disk)).map(FolderReply::Head),
             FolderOp::ConfirmHead { disk, head } => {
@@ -178,8 +180,7 @@ fn remove(folder: &Place) -> io::Result<()> {
     }
     folder.sync()?;
     head::remove(folder)?;
-    remove_folder(folder.path())?;
-    folder.parent().sync()
+    remove_folder(folder.path())
 }
 
 /// An array that has gone back may bring another file of the same name. That is kept too, under a numbered name.
