@@ -64,7 +64,7 @@ fn a_second_daemon_keeps_off_a_hosts_socket_also_once_that_has_been_removed() {
     let cluster = Cluster::start();
     let intruder = configuration(&cluster, "intruder", |host| {
         move_elsewhere(host);
-        (host.name, host.nbd_socket) = ("intruder".into(), cluster.socket(0).into());
+        (host.name, host.nbd_socket) = ("intruder".into(), cluster.socket(0));
     });
     assert!(refusal(&intruder).contains("another daemon is using that socket"));
     UnixStream::connect(cluster.socket(0)).unwrap();
