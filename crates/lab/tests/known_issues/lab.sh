@@ -156,6 +156,14 @@ reopen_damaged() {
   [[ $said =~ --accept-damage\ ([0-9a-f]+) ]] || { echo "$said" >&2; return 1; }
   within 90 disk reopen "$@" --accept-data-loss --accept-damage "${BASH_REMATCH[1]}"
 }
+# waits_for_reopen GUEST DISK: the guest's request hangs for no other reason. The disk is listed as waiting, and a reopen brings an answer.
+waits_for_reopen() {
+  await 60 has "$2" state waiting || { echo "a request hangs, but $2 is not listed as waiting"; return 1; }
+  [[ $(T=1 answer "$1") =~ ^(hung|error)$ ]] || { echo "$2 is served although it waits"; return 1; }
+  [ "${BASH_REMATCH[1]}" = hung ] || return 0
+  within 90 disk reopen "$2" --accept-data-loss || return 1
+  [ "$(T=60 answer "$1")" != hung ] || { echo "a request still hangs after the reopen"; return 1; }
+}
 start_hosts() { local h; for h in $(hosts); do "$BIN/blockpool-lab" restart "$L" $h --kill >/dev/null || exit 2; done; }
 etcd_ctl() {
   local t=$L/tls/operator
@@ -168,7 +176,7 @@ new_etcd() { sleep 0.3; rm -rf "$L/etcd/etcd-0"; lab restart etcd-0 --kill || ex
 # folder_has DISK OFFSET LENGTH BYTE: as read from the array alone
 folder_has() { rm -f "$W/exported"; bp disk export "$1" "$W/exported" --from "$V" &>/dev/null && [ "$(differing "$W/exported" "${@:2}")" = 0 ]; }
 # log_shim NAME: builds $W/NAME.so. While $W/NAME.hold exists, its daemon's writes to disks' folders wait, and make $W/NAME.held.
-# While $W/NAME.full exists, they fail.
+# While $W/NAME.full exists, they fail. While $W/NAME.unlogged exists, all fail but those to rescue files, whose numbers begin with f.
 log_shim() { shim "$1" <<END
 #include <errno.h>
 #include <fcntl.h>
@@ -181,6 +189,7 @@ ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t at) {
   if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/_blockpool-disks/")) {
     while (!access("$W/$1.hold", F_OK)) close(creat("$W/$1.held", 0600)), usleep(10000);
     if (!access("$W/$1.full", F_OK)) return errno = ENOSPC, -1;
+    if (!access("$W/$1.unlogged", F_OK) && strrchr(path, '-')[1] != 'f') return errno = EIO, -1;
   }
   return syscall(SYS_pwrite64, fd, bytes, length, at);
 }
