@@ -2,12 +2,24 @@
 #![cfg(debug_assertions)]
 
 use blockpool_sim::planted::{all, hunt};
+use blockpool_sim::run;
+use std::collections::BTreeSet;
 
 /// A hunt ends at its first find, which for most bugs is within a few trials.
 const SEEDS: u64 = 10_000;
 
+/// A find counts only if the real code passes its seed. So the harm is the bug's, and the tests would fail if the real
+/// code had that bug.
 #[test]
 fn every_planted_bug_is_found() {
-    let missed: Vec<_> = all().filter(|bug| hunt(*bug, 0..SEEDS, 1, 1).violations.is_empty()).collect();
+    let (mut missed, mut finds) = (Vec::new(), BTreeSet::new());
+    for bug in all() {
+        let violations = hunt(bug, 0..SEEDS, 1, 1).violations;
+        missed.extend(violations.is_empty().then_some(bug));
+        finds.extend(violations.into_keys());
+    }
     assert!(missed.is_empty(), "{missed:?}");
+    for seed in finds {
+        assert_eq!(run(seed, false).violation, None, "replay with `blockpool-sim replay {seed}`");
+    }
 }

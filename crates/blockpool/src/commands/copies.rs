@@ -58,3 +58,53 @@ impl<'a> Reports<'a> {
         self.0.iter().find(|(id, _)| *id == host).map(|(_, disk)| *disk)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use blockpool_block::HostId;
+    use blockpool_disk::Tenure;
+    use blockpool_store::Epoch;
+    use serde_json::json;
+
+    const OWNER: Incarnation = Incarnation { host: HostId(1), run: 1 };
+    const PEER: Incarnation = Incarnation { host: HostId(2), run: 1 };
+    const EPOCH: Epoch = Epoch { number: 2, nonce: 1 };
+
+    fn head() -> Head {
+        let base = json!({"epoch": EPOCH, "segment": 0, "first_block": 0, "blocks": 1, "digest": vec![0; 8]});
+        let tenure = Tenure::Open { owner: OWNER, peers: vec![PEER] };
+        Head { tenure, ..Head::first(EPOCH, serde_json::from_value(base).unwrap()) }
+    }
+
+    fn holding(epoch: Epoch, role: Role) -> DiskStatus {
+        DiskStatus {
+            id: DiskId(1),
+            head: None,
+            logs: vec![LogStatus { epoch, role, unlogged_bytes: 0, oldest_unlogged: Default::default() }],
+            connections: vec![],
+            waiting_for_handover: vec![],
+            short_of_copies: false,
+            throttled: None,
+            trouble: None,
+            has_failed_reads: false,
+        }
+    }
+
+    #[test]
+    fn only_the_named_incarnation_with_the_heads_epoch_is_a_copy() {
+        let counts = |host, epoch| Reports(vec![(host, &holding(epoch, Role::Peer))]).log_of(PEER, &head()).is_some();
+        assert!(counts(PEER, EPOCH));
+        assert!(!counts(Incarnation { run: 2, ..PEER }, EPOCH));
+        assert!(!counts(PEER, Epoch { number: 1, ..EPOCH }));
+        assert!(!counts(PEER, Epoch { nonce: 2, ..EPOCH }));
+    }
+
+    #[test]
+    fn a_head_that_the_owner_has_left_behind_gives_no_all_clear() {
+        let is_served = |epoch, role| Reports(vec![(OWNER, &holding(epoch, role))]).served(&head()).is_some();
+        assert!(is_served(EPOCH, Role::Owner));
+        assert!(!is_served(Epoch { number: 3, ..EPOCH }, Role::Owner));
+        assert!(!is_served(EPOCH, Role::Sealed));
+    }
+}

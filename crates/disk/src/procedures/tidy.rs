@@ -47,7 +47,7 @@ async fn step(disk: &Disk, head: &Head, base: &View) -> Result<Option<View>, Com
     if base.checkpoint() != base.position() {
         return Ok(Some(writer.checkpoint(&array).await?));
     }
-    let Some(job) = writer.upkeep(head.base, true) else { return Ok(None) };
+    let Some(job) = writer.upkeep(head.base, true).filter(|_| !planted!(NoUpkeep)) else { return Ok(None) };
     let prepared = job.run(&array).await?;
     Ok(Some(writer.commit(&array, &prepared).await?))
 }

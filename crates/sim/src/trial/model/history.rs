@@ -284,4 +284,37 @@ mod tests {
         history.observe(&floor, 0, &[0]).unwrap();
         assert_eq!(history.observe(&floor, 0, &[7]).unwrap_err().verdict, Verdict::WriteReturns);
     }
+
+    /// Of the first cell, by a read that begins now.
+    fn read(history: &mut History, value: Value) -> Result<(), Verdict> {
+        history.observe(&history.floor(Time::default()), 0, &[value]).map_err(|violation| violation.verdict)
+    }
+
+    #[test]
+    fn an_unanswered_write_stays_once_it_was_read() {
+        let mut history = History::new(&[0; CELLS]);
+        write(&mut history, 7, 0);
+        let verdicts = [0, 7, 0, 8].map(|value| read(&mut history, value));
+        assert_eq!(verdicts, [Ok(()), Ok(()), Err(Verdict::StaleRead), Err(Verdict::NeverHad)]);
+    }
+
+    #[test]
+    fn concurrent_writes_settle_in_the_order_of_their_arrival() {
+        let mut history = History::new(&[0; CELLS]);
+        let [first, second] = [7, 8].map(|serial| write(&mut history, serial, 0));
+        history.acknowledge(second, 0..1).unwrap();
+        history.acknowledge(first, 0..1).unwrap();
+        assert_eq!([7, 8].map(|value| read(&mut history, value)), [Err(Verdict::StaleRead), Ok(())]);
+    }
+
+    #[test]
+    fn a_ghost_may_not_follow_a_later_life() {
+        let mut history = History::new(&[0; CELLS]);
+        write(&mut history, 7, 0);
+        let later = Source::Guest { token: Token(2), connection: 0, serial: 0 };
+        history.make_current(Token(2), 3);
+        history.invoke(Time::default(), later, 0, [Some(8)]);
+        history.acknowledge(later, 0..1).unwrap();
+        assert_eq!([7, 8].map(|value| read(&mut history, value)), [Err(Verdict::StaleRead), Ok(())]);
+    }
 }
