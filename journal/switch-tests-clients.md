@@ -10,7 +10,7 @@ None was deleted. Those that are not named here are unchanged, except that comme
 | `forwarded-reads-add-up` | P55 | ported | Each disk's folder and volume hang, in place of its redo log |
 | `hung-disks-outgrow-memory` | P55 | ported, now `Fixed` | The same |
 | `handed-bookmark-outgrows-memory` | P55 | ported | It no longer checks its scene by `dirty_bytes`, which leaves logged trims out. It waits for the new guest's write, where it waited for a line of the log |
-| `abandoned-reads-stop-cached-reads` | P45 | ported | The guest first writes the block that is to be cached. The redo log cached an adopted block at its first read. **The new store doesn't until it has a fingerprint**, and the script as it was fails |
+| `abandoned-reads-stop-cached-reads` | P45 | ported | The guest first writes the block that is to be cached. The redo log cached an adopted block at its first read. **The new store doesn't until it has a fingerprint**, and the script as it was fails. `adopted-block-is-not-cached` keeps that trigger, and is expected to fail |
 | `host-starts-on-full-ext4` | P28 | ported | The write and the session must still succeed on the full file system. The drain follows the removal of the filler, since a batch needs room and a ring had its own |
 | `daemon-ends-on-lost-request` | R27 | ported | A call is posted and lost, in place of a request to end. It waits 3 s for the daemon to see it, where it waited for a line of the log |
 | `abandoned-reads-stop-image-reads`, `small-host-applies-before-serving`, `rewritten-content-loses-its-copy`, `destination-never-starts` | P38, P45 | kept, now `Fixed` | They pass as they were |

@@ -154,7 +154,7 @@ The crate's unit tests went with the types that they tested. `disk` and `store` 
 | Tests | | What covers them now |
 |---|---|---|
 | `trimming_a_whole_disk_takes_a_few_entries_and_one_write_to_the_ring` | ported | `store::a_trim_of_a_huge_disk_is_one_entry` |
-| `a_backlog_of_twice_the_memory_is_taken_and_later_read_back_from_the_ring` | ported | `main::a_writer_that_outruns_the_array_is_slowed_and_never_stalls` |
+| `a_backlog_of_twice_the_memory_is_taken_and_later_read_back_from_the_ring` | ported | `main::a_writer_that_outruns_the_array_is_slowed_and_never_stalls`. **Weaker:** its limit later rose from 42 to 44 s, since reading a block of each write back takes 2 s |
 | `the_array_gets_back_the_space_of_what_is_applied`, `a_durable_flush_takes_six_round_trips_to_the_array`, `a_read_that_is_under_way_when_an_old_copy_is_mounted_waits_for_the_right_array`, `checks_for_a_stream_of_drains_neither_keep_passes_out_nor_raise_false_alarms`, `a_host_vouches_for_no_clean_record_that_neither_it_nor_the_asker_has_checked`, `a_new_client_writes_while_the_check_of_the_array_hangs`, `recording_the_mark_costs_a_busy_disk_no_call_to_etcd`, `a_record_from_a_backup_is_served_at_an_epoch_above_the_chains`, `a_torn_batch_that_a_reopen_left_out_cannot_be_completed_later`, `a_batch_whose_flush_has_failed_is_written_again_by_the_next_owner`, `without_etcd_no_host_ends_on_the_strength_of_a_note_that_has_yet_to_be_copied`, `a_rings_first_note_whose_flush_has_failed_is_written_again_by_the_next_owner`, `a_takeover_flushes_the_note_that_a_dead_owner_has_left_in_a_cache` | deleted | It looked into a ring, a note or a chain. The simulator, and `store::every_position_that_a_holder…` |
 | `a_chain_whose_entries_do_not_fit_its_new_host_is_applied_in_ranges` | deleted | There are no chains. `store::opening_reads_a_bounded_tail_even_if_no_owner_stays_for_long` |
 | `a_log_that_does_not_fit_its_new_host_is_logged_in_slices` | ported | `moves::a_log_that_does_not_fit_its_new_host_goes_through_the_array_although_a_neighbour_hangs` |

@@ -1,6 +1,6 @@
 # The old tests of the commands on disks and hosts
 
-What became of each test that touched the redo log, or whose trigger or assertion changed. All others in these files are unchanged, as are `copies.rs` and `libvirt_hook.rs`. None was deleted.
+What became of each test that touched the redo log, or whose trigger or assertion changed. All others in these files are unchanged, as are `copies.rs` and `libvirt_hook.rs`. None was deleted. The unit tests and the guide's are at the end.
 
 *Drained first* means that the guest's first write is now drained before the fault. A head names a session only once its owner writes back, so otherwise nothing would need a fence.
 
@@ -53,3 +53,11 @@ New: four in `status.rs` (`forget` after `evacuate`, a dead member of etcd, a sh
 | `idle-disk-needs-reopen`, `open-connection-needs-reopen` | P43 | kept | They pass, and are marked as fixed |
 
 New: `hanging-guest-shows-a-warning` and `filling-array-shows-ok`.
+
+## Unit tests, and the guide's
+
+| Test | Promise | | What changed |
+|---|---|---|---|
+| `commands/copies.rs`: `only_the_named_incarnation…`, `a_record_that_the_owner_has_left_behind…` | Only confirmed copies count | ported | A head's epoch takes the place of segments. The second is now `a_head_that…` |
+| `guide/trouble.rs` | The guide works | ported | Its disks are plain clones, since only those need a fence. The writer is killed in the first write-back of a fourth clone |
+| `guide::a_host_is_taken_out` | The same | ported | It expects exactly one warning, about that host's etcd member, in place of none |

@@ -8,12 +8,12 @@ R35 refused an etcd that had gone back. That refusal is gone, so its tests now d
 | Script | Promise | | What changed |
 |---|---|---|---|
 | recover-loses-drained-writes | P3, P30 | ported | Wipes the folder's files in place of a batch and a note |
-| copied-etcd-serves-old-data | P11 | ported | Demands no older data, in place of a refusal |
+| copied-etcd-serves-old-data | P11 | ported | Demands no older data, in place of a refusal. If the read hangs, the disk must be listed as waiting, and a reopen must bring an answer |
 | etcd-member-old-in-partition | P11 | ported | No longer waits for the refusal's line in the log |
-| paused-owner-believes-old-etcd | P11 | ported | The host is paused in a look at the head, not at the notices |
+| paused-owner-believes-old-etcd | P11 | ported | The host is paused in a look at the head, not at the notices. A read that hangs is judged as in copied-etcd-serves-old-data |
 | etcd-goes-back-while-array-is-down | P11 | ported, closed | The attach comes before the array's failure, since it now needs the array |
 | etcds-side-by-side, owner-reads-beside-second-etcd | P11 | ported, the first closed | A read that hangs must be answered rightly once the array is back |
-| dirty-owner-reads-beside-second-etcd | P11 | ported | The owner's head hangs until the read, in place of its notices |
+| dirty-owner-reads-beside-second-etcd | P11 | ported | The owner's head hangs until the read, in place of its notices. The read must be answered, at the latest once the disk is closed |
 | deleted-disk-comes-back | P50 | ported | The name may come back unreadable, if a second delete then finishes it |
 | second-cut-loses-parted-writes | P35 | ported | The saved writes are found by `disk export`, and the held write is the write-back |
 | lost-marker-loses-parted-writes, tidy-removes-backups-saved-file, adoption-skips-saved-log | P14 | ported | A rescue file in place of a saved log |
@@ -22,7 +22,7 @@ R35 refused an etcd that had gone back. That refusal is gone, so its tests now d
 | hung-lun-log-blocks-recover | P48 | ported | The folder hangs |
 | unanswered-write-returns-after-a-move | P16 | ported | The folder refuses writes. The write's blocks differ, since equal ones go by fingerprint |
 | failed-write-stops-logging-without-etcd, failed-flush-stops-logging-without-etcd, last-batch-gets-no-note-without-etcd | P35 | ported | The fault is in a segment |
-| holed-mirror-beats-owner, orphaned-mirror-is-never-logged | P14, P35 | ported, the second closed | A shim holds the batch, since the writer process no longer logs. In the first it is let go before the recovery, and the new peer is not cut off between the writes, since it must now take the whole log before any is acknowledged |
+| holed-mirror-beats-owner, orphaned-mirror-is-never-logged | P14, P35 | ported, the second closed | A shim holds the batch, since the writer process no longer logs. In the first the owner's batches then fail until the first peer has ended. **Weaker:** the new peer is not cut off between the writes, since it must now take the whole log before any is acknowledged |
 | half-moved-disk-is-never-logged | P35 | ported, closed | The move is held at its rename |
 | posted-disk-waits-for-redo-log | P45 | ported, closed | The segments fail |
 | paused-owner-waits-for-etcd | P44 | ported, closed | The pause is its 7 s, with no further wait for a saved file. P44 now excepts an owner that is silent for 10 s |

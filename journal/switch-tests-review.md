@@ -48,3 +48,14 @@ One sentence stands for `log`'s 66 unit tests. `disk` has eight.
 - The scripts `orphaned-mirror…`, `half-moved-disk…`, `etcd-goes-back…`, `upgrade-trusts-clone-without-a-past` and `image-delete-misses-left-out-image` keep their final assertions.
 - Pacing's floors for fairness rose. The limits that went were the ring's.
 - The guide's tests still check that nothing is lost. No row says that `trouble.rs` now uses plain clones, or that `a_host_is_taken_out` expects one warning.
+
+## What was done about it
+
+Someone else made these changes afterwards, and the tables have their rows.
+
+- **Stricter, and passing:** `lost-headers-undo-written-back-writes`, `slow-copy-restores-zeros`, `older-image-is-unchecked`, the three scripts in which any hang passed, and `holed-mirror-beats-owner`, which still lacks its cut.
+  In the second, five of the six mixed copies are refused. The first showed that a reopen doesn't count the blocks of its lost batch, although the drain that fails on them says it would.
+- **Planted bugs.** The real code now runs on each seed that finds one. One shared range was the alternative: `OldAnswerCounts` is first found at seed 1,189, and two others after 158 and 189 of their scene's 400 trials, so a range that survives changes to the code would cost several times as much.
+  Measuring that showed `NoUpkeep` to be found in none of 4,000 trials, since a closed disk's upkeep lacked the plant and cleaned up after it. With the plant there too, 4 of 10 trials find it.
+- **Restored:** both unit tests of `commands/copies.rs`, and three of the simulator's history. `adopted-block-is-not-cached` has the trigger that two tests now avoid.
+- **Left as they were:** the 44 s, the 512 MiB, the 1,000 seeds, the single find, `a_write_back_that_meets_another_mount…`, `an_arrays_own_jitter…`, and the regressions.

@@ -58,12 +58,12 @@ A star marks one that was open.
 
 | Script | Promise | | Now |
 |---|---|---|---|
-| older-image-is-unchecked | No changed block of an image is served | ported | Its clones are no longer refused at the handshake, since their folders have the digest. No read of the changed blocks may succeed |
+| older-image-is-unchecked | No changed block of an image is served | ported | Its clones are no longer refused at the handshake, since their folders have the digest. A read of the changed blocks must fail, or wait and be answered once the image is put right and indexed, with the right bytes or an error |
 | older-clone-loses-digest, bytes-past-the-end-stop-disk, restore-reuses-image-name, restore-misses-change-on-nfs, late-upgrade-takes-new-image, repeated-upgrade-trusts-old-bitmap, upgrade-trusts-left-out-clone | | kept | |
 | upgrade-trusts-clone-without-a-past* | P53 | ported | The folder is removed. It passes |
 | upgrade-trusts-clone-without-redo-log | P53 | deleted | It is the one above with `CONTROL=1` |
 | busy-disk-loses-batches-silently | No old write is lost without a word | ported | The segments' ends are zeroed |
-| lost-headers-undo-unnoted-writes*, salvage-undoes-applied-writes, salvage-undoes-unnoted-writes, lost-part-undoes-unnoted-writes | No older version goes over a written-back one | ported | lost-headers-undo-written-back-writes, with the widest of their damages. It passes |
+| lost-headers-undo-unnoted-writes*, salvage-undoes-applied-writes, salvage-undoes-unnoted-writes, lost-part-undoes-unnoted-writes | No older version goes over a written-back one | ported | lost-headers-undo-written-back-writes, with the widest of their damages. Each block must read as written or fail with EIO, and the volume must keep it. The drain may fail |
 | lookalike-hides-no-write | A lost header costs no earlier write | ported | `a_lost_stretch…` |
 | bad-sector-brings-leftovers-back | A bad sector costs its block | ported | bad-sector-costs-other-blocks |
 | last-batch-lost-silently, bad-block-brings-leftovers-back, bad-block-erases-earlier-write | A bad block costs only itself, and is told of | ported | `one_flipped_bit…` |
@@ -77,10 +77,16 @@ A star marks one that was open.
 | clone-without-map-loses-zeros, full-array-skips-map-copy, full-etcd-skips-map-copy, older-drain-replaces-map-copy, killed-drain-leaves-older-map-copy, killed-drains-leave-older-map-copies, map-copy-grows-only-when-claimed, reopen-leaves-label-unflushed | Drained zeros never become the image's | deleted | No command writes a copy of the map. The sweep's clones have drained zeros |
 | full-array-keeps-given-up-blocks*, unclaimed-copy-lists-given-up-blocks, read-only-reopen-keeps-given-up-blocks, overtaken-drain-lists-given-up-blocks, held-drain-lists-given-up-blocks, killed-drain-lists-given-up-blocks, repeated-reopen-keeps-new-map | P6: no zeros that the disk never had | deleted | `drain` and `reopen` write nothing to the array, so none of their writes can be late or missing, and each listed block has a fingerprint. `a_clone_that_is_reopened_on_its_old_files…` |
 | old-clone-volume-reads-zeros, old-clone-volume-keeps-new-map | P6 | ported | The same test, and the sweep |
-| slow-copy-restores-zeros* | P6 | ported | Head, segments and volume are copied at different times. It passes |
+| slow-copy-restores-zeros* | P6 | ported | Head, segments and volume are copied at different times. A restore must give a whole state that the disk had, or name the damage and make no disk. Copies of one instant must be restored |
 | restore-takes-older-volume, restore-blames-a-witness | P24 | ported | `a_disk_is_not_restored_from_a_volume_that_is_older…` |
 | grown-clone-restored-without-image | P24 | ported | `a_disk_whose_manifest_is_damaged_or_gone…`. A clone has no volume to grow |
 | restore-skips-daemons-files, restore-applies-earlier-clusters-file, unremoved-file-spoils-restore | P24: saved writes are restored, and never over later ones | ported | `writes_that_hosts_have_rescued…` |
 | restore-takes-holed-mirror | P24 | deleted | A peer takes writes in order (S1), so no log has a hole. `writes_that_hosts_have_rescued…` |
 | spent-redo-log-outlives-its-volume*, spent-redo-log-undoes-writes | An earlier disk's files undo no write | ported | The end of `adoption_refuses…`, which passes |
 | older-command-loses-writes, older-recover-takes-early-marker, older-forget-hides-clients | Older programs do no harm | deleted | They can't read etcd's identity or the marker. `make-0.2.0` tries the real ones |
+
+## Unit tests
+
+| Test | Promise | | Now |
+|---|---|---|---|
+| The array's `label` (1), `map_copy` (3) and `redo_log_name` (1) | | deleted | With their modules. Nothing writes labels, copies of maps or redo logs |
