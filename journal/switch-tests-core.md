@@ -242,3 +242,4 @@ These are later than [the review](switch-tests-review.md).
 | `drain-passes-failing-volume` | Takes either of two refusals, and now demands the exit code | The owner may be the first to meet the failure |
 | `a_dead_host_and_a_killed_writer_lose_nothing` | Waits for the exact advice, and finds the reminder to reboot on stdout | `evacuate` now succeeds there |
 | The harness's `metrics` | Scrapes inside the lab's network | It had called a namespace's address from outside |
+| `interrupted_commands`, a paused `evacuate` | Once a second run has finished and the host has restarted, the first need not end it again | It now has steps after the daemon has left |

@@ -418,6 +418,11 @@ fn host_is_forgotten(site: &Site, _: &str) -> Result<()> {
     site.start_hosts()
 }
 
+/// An evacuation that was only waiting for its daemon to end leaves the next one alone.
+pub fn had_only_to_wait(site: &Site, command: &str) -> Result<bool> {
+    Ok(command.starts_with("evacuate") && state_of_last_host(site)? == "up")
+}
+
 fn host_has_left(site: &Site, _: &str) -> Result<()> {
     wait_until("the host has ended", || Ok(!site.lab.is_running(Node::Host(LAST_HOST))))?;
     site.start_hosts()

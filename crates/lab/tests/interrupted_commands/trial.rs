@@ -275,7 +275,10 @@ impl<'a> Bench<'a> {
             self.run_advice(&first)?;
         }
         self.site.cut_power(Loss::default())?;
-        if first.succeeded && self.case.reach == Reach::Cluster {
+        if first.succeeded
+            && self.case.reach == Reach::Cluster
+            && !cases::had_only_to_wait(self.site, &subject.command)?
+        {
             (self.case.conclude)(self.site, &subject.name)?;
         }
         // Of two opposite commands that overlap, either may win.
