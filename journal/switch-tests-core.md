@@ -246,3 +246,7 @@ These are later than [the review](switch-tests-review.md).
 | `pacing_converges_with_more_hosts_…` | Expected to fail at its limit of 25 ms for reads, and fails CI from 27 ms | It has 25.8 ms. Which change did that was not traced |
 | `overtaken-draft-stays`, `overtaken-command-leaves-a-pin` | Stop the release at the draft's name | That now comes before its pin |
 | The scripts' `is_ended` | Waits for every thread | `tcp-reader-closes-destination` once failed to set its scene. The likely cause is the last daemon's lock on the socket |
+| `interrupted_commands`, killed with etcd | The operator removes folders that are left before deleting their image, as for files | A restore that is killed before its manifest leaves one |
+| `the_last_host_that_has_no_room_to_log_…` | Fills the array before the other host dies | The rescue could come first |
+| `a_vm_that_was_cut_off_while_…` | A restore under another disk's name needs `--reuse-name` | A reader could get the other's content |
+| `the_program_reads_no_variable_…` | Allows `TMPDIR` | `image import` unpacks there |

@@ -65,7 +65,8 @@ fn a_vm_that_was_cut_off_while_its_disk_was_deleted_does_not_get_the_restored_di
     cluster.assert_holds(2, "vm", &[0; MIB]);
 
     cluster.ok("disk delete vm");
-    cluster.ok(&format!("disk restore other --from {snapshot} --as vm"));
+    assert!(cluster.fails(&format!("disk restore other --from {snapshot} --as vm")).contains("--reuse-name"));
+    cluster.ok(&format!("disk restore other --from {snapshot} --as vm --reuse-name"));
     assert!(!cluster.is_exported(2, &attached.export));
 }
 

@@ -315,12 +315,15 @@ fn assert_drains_once_it_is_back(site: &Site) {
     site.guests.iter().for_each(|(disk, _)| assert_eq!(cluster.stored(disk)[..WRITTEN.len()], WRITTEN));
 }
 
-/// Its disks' writes are not logged.
+/// Its disks' writes are not logged when the other dies. On a mount, it has no room for them.
 fn last_host_beside_a_dead_one(backend: Backend) -> Site {
     let site = Site::with(&[0], |spec| {
         (spec.hosts, spec.backend) = (2, backend);
         spec.settings.push("redo.interval = '1h'".into());
     });
+    if backend == Backend::Mount {
+        site.cluster.break_mount(MountFault::Full, Scope::mount(Node::Host(1))).unwrap();
+    }
     site.cluster.kill(Node::Host(0)).unwrap();
     wait_until("the host is missed", || site.status().contains("host-0: down"));
     site
@@ -333,7 +336,6 @@ fn the_last_host_that_has_no_room_to_log_says_so_and_leaves_once_it_has() {
     }
     let site = last_host_beside_a_dead_one(Backend::Mount);
     let cluster = &site.cluster;
-    cluster.break_mount(MountFault::Full, Scope::mount(Node::Host(1))).unwrap();
     let mut evacuation = cluster.command(&["evacuate", "host-1"]).start();
     // The command speaks after 5 s.
     sleep(Duration::from_secs(20));

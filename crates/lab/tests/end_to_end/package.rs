@@ -75,7 +75,7 @@ fn the_program_reads_no_variable_of_the_environment_but_those_that_an_operator_s
     let sources = crates.map(|name| repository().join("crates").join(name).join("src"));
     let reads = tool("grep").args(["-rhoP", r#"(\benv::(var|\{)\w*|\benv = ).*"#]).args(sources).succeeds();
     let is_known = |read: &&str| {
-        ["BLOCKPOOL_CONFIG", "BLOCKPOOL_LOG", "PATH"].iter().any(|name| read.contains(&format!("{name:?}")))
+        ["BLOCKPOOL_CONFIG", "BLOCKPOOL_LOG", "PATH", "TMPDIR"].iter().any(|name| read.contains(&format!("{name:?}")))
     };
     assert_eq!(reads.lines().filter(|read| !is_known(read)).collect::<Vec<_>>(), [""; 0]);
 }

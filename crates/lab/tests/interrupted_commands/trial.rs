@@ -422,6 +422,15 @@ impl<'a> Bench<'a> {
             self.site.run(&format!("disk delete {}", disks.join(" ")))?;
         }
         for image in names(|kind| matches!(kind, Kind::Image { .. })) {
+            // Only etcd knew that a folder without a manifest was a command's, so only the operator may remove it (R26).
+            while self.way == Way::KilledWithEtcd
+                && let Some(folder) = std::fs::read_dir(self.site.volume("_blockpool-disks"))?
+                    .flatten()
+                    .find(|it| it.file_name().len() == 16 && it.path().join("head").exists())
+            {
+                self.site.note(format!("the operator removes the folder {}", folder.file_name().display()));
+                std::fs::remove_dir_all(folder.path())?;
+            }
             self.site.run(&format!("image delete {image}"))?;
         }
         self.site.cut_power(Loss::default())?;
