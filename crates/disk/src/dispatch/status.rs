@@ -1,6 +1,7 @@
 //! Puts together what operators are told.
 
 use super::table::Table;
+use crate::interface::command::Trouble;
 use crate::interface::status::{DiskStatus, LogStatus, Role, Stats};
 use crate::state::disk::{Disk, Troubles};
 use crate::state::log::Log;
@@ -41,7 +42,12 @@ pub(crate) fn of_disk(disk: &Disk) -> DiskStatus {
         short_of_copies: state.serving().is_some_and(|it| disk.peers.borrow().flaws(now, it.head.peers()).missing > 0),
         throttled: state.serving().and_then(|owner| owner.throttled),
         has_failed_reads: read_failed_at.is_some_and(|at| now.since(at) < FAILED_READ_SHOWS_FOR),
-        trouble: [look, takeover, folder, logging, upkeep].into_iter().flatten().next().cloned(),
+        // What holds a rescue up says more than the wait for it.
+        trouble: [look, takeover, folder, logging, upkeep]
+            .into_iter()
+            .flatten()
+            .min_by_key(|it| **it == Trouble::Rescuing)
+            .cloned(),
     }
 }
 
