@@ -250,3 +250,4 @@ These are later than [the review](switch-tests-review.md).
 | `the_last_host_that_has_no_room_to_log_…` | Fills the array before the other host dies | The rescue could come first |
 | `a_vm_that_was_cut_off_while_…` | A restore under another disk's name needs `--reuse-name` | A reader could get the other's content |
 | `the_program_reads_no_variable_…` | Allows `TMPDIR` | `image import` unpacks there |
+| `a_disk_whose_folder_is_old_or_damaged_…` | Waits out the hosts' first tidying before it copies the right folder | It hung twice, just after that moment |

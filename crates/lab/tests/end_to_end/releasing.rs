@@ -243,6 +243,8 @@ fn a_disk_whose_folder_is_old_or_damaged_is_not_released() {
     let (folder, old, right) = (cluster.folder("vm"), cluster.path("old"), cluster.path("right"));
     copy_array_folder(&folder, &old);
     write(&cluster, &mut content, MIB / 2, &[0; 8192]);
+    // Hosts tidy closed disks 10 s after they have joined. That changes the head, and would make this copy old too.
+    std::thread::sleep(std::time::Duration::from_secs(15));
     copy_array_folder(&folder, &right);
     let put_back = |copy: &str| fs::remove_dir_all(&folder).map(|()| copy_array_folder(copy, &folder)).unwrap();
     let damage = || cluster.files_of("vm", "").iter().for_each(|file| fs::write(file, vec![0xee; MIB]).unwrap());
