@@ -239,7 +239,7 @@ These are later than [the review](switch-tests-review.md).
 | The check's P1 | **Weaker:** it excuses a write that a guest repeats after a move | `partitions` failed on three writes that a migration's destination repeated. The disk had those bytes, so A5 answered them |
 | The simulator's check of heads | Knows a reopen that leaves the disk open | [Given-up writes](undoing-given-up-writes.md) |
 | `harm_during_a_power_cut_…` | **Weaker:** once the harm is undone, it repeats the reopen until that succeeds | A host reports its last trouble until it looks again |
-| `drain-passes-failing-volume` | Takes either of two refusals, and now demands the exit code | The owner may be the first to meet the failure |
+| `drain-passes-failing-volume`, `drain-passes-unseen-lun` | Takes either of two refusals, and now demands the exit code | The owner may be the first to meet the failure |
 | `a_dead_host_and_a_killed_writer_lose_nothing` | Waits for the exact advice, and finds the reminder to reboot on stdout | `evacuate` now succeeds there |
 | The harness's `metrics` | Scrapes inside the lab's network | It had called a namespace's address from outside |
 | `interrupted_commands`, a paused `evacuate` | Once a second run has finished and the host has restarted, the first need not end it again | It now has steps after the daemon has left |
@@ -251,3 +251,4 @@ These are later than [the review](switch-tests-review.md).
 | `a_vm_that_was_cut_off_while_…` | A restore under another disk's name needs `--reuse-name` | A reader could get the other's content |
 | `the_program_reads_no_variable_…` | Allows `TMPDIR` | `image import` unpacks there |
 | `a_disk_whose_folder_is_old_or_damaged_…` | Waits out the hosts' first tidying before it copies the right folder | It hung twice, just after that moment |
+| `bad-sector-costs-other-blocks` | Uses a layered disk | Once the block was read in spite of the bad sector, probably from the volume after a write-back |
