@@ -252,3 +252,4 @@ These are later than [the review](switch-tests-review.md).
 | `the_program_reads_no_variable_…` | Allows `TMPDIR` | `image import` unpacks there |
 | `a_disk_whose_folder_is_old_or_damaged_…` | Waits out the hosts' first tidying before it copies the right folder | It hung twice, just after that moment |
 | `bad-sector-costs-other-blocks` | Uses a layered disk | Once the block was read in spite of the bad sector, probably from the volume after a write-back |
+| `a_write_back_that_meets_another_mount_…` | Keeps the files that its copy had missed | It had once deleted a segment that was needed |

@@ -192,7 +192,9 @@ fn answer_if_unchanged(disk: &Disk, state: &mut State, id: RequestId, write: &Wr
         let state = &mut *disk.state();
         let index = place(state)?;
         state.connections.get_mut(&id.connection)?.writes.remove(index);
-        Some(Reply::Written)
+        // The bytes may be from the source's last write, which is not on the volume yet.
+        answer(disk, state, id, Query::WriteBack, |switches| switches.write_through);
+        None
     });
 }
 

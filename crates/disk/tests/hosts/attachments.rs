@@ -267,3 +267,23 @@ fn an_unanswered_write_stays_gone_if_etcd_and_all_holders_are_lost_before_the_ar
     rig.reopen(disk);
     assert_eq!(first_byte(&mut rig, 0, disk), 1, "the unanswered write has returned");
 }
+
+#[test]
+fn a_write_through_that_a_destination_repeats_is_answered_only_once_it_is_on_the_volume() {
+    let mut rig = Rig::of(3);
+    let disk = rig.create_plain();
+    rig.switch_write_through(disk, true);
+    let source = rig.attach(0, disk);
+    rig.write(source, 1, 1);
+    let (target, _) = rig.attach_incoming(1, disk);
+    rig.hang(|it| it.is_write);
+    rig.submit(source, write_of(0, 1));
+    rig.run(1);
+    let repeated = rig.submit(target, write_of(0, 1));
+    rig.run(1);
+    assert!(rig.take_reply(repeated).is_none());
+
+    rig.mend_array();
+    assert!(matches!(rig.run_until(|rig| rig.take_reply(repeated)), Reply::Written));
+    assert_eq!(rig.at_home(disk, [0]), 1);
+}
