@@ -76,3 +76,14 @@ The old bugs of bitmaps, rings, notes and guessed clients have no counterpart. `
 
 Two scenes were not reached at first, and only their planted bugs showed it. `late_write_back` hung the volume before the drain, but a pass begins with a read, so no write was ever held up.
 It now waits for the volume's first block to change. And `IncomingWrites` needs a destination on the owner's own host, which `failed_migrations` now has.
+
+## The last run
+
+Seed 3001, on a development build and a machine with a load of 50 to 260. It was stopped after 96 plays, of which 92 held. No read was wrong.
+
+| Episode | Promise | |
+|---|---|---|
+| `switches` | P22 | A migration's destination repeated a write, and A5 answered it before it was on the volume. Fixed, with a test. The same play then held |
+| `two_programs` | P3 | A drain didn't end. It is the known issue of a plain disk that keeps moving |
+| `truthful_lists`, on the mount with N = 2 | P45 | A plain disk's guest stood still while the array hung. Not traced |
+| `trims_all_over` | P36 | A whole read was still going on after 120 s |
