@@ -1,12 +1,12 @@
 //! How much memory a daemon's reads of files may take. Their buffers are outside the budgets of the cache and the log,
 //! and the heap keeps the most that it ever had.
 //!
-//! A read counts against its volume's share and the host's, until the driver has dropped its bytes. One that is slow
+//! A read counts against its volume's share and the host's, until the driver has copied its bytes. One that is slow
 //! stops counting against the host's, so that volumes which hang hold up the others only for a moment. While the slow ones
 //! hold as much again, a read gets its buffer only after its volume has answered a read of one block.
 
 use crate::Error;
-use blockpool_block::{BLOCK_BYTES, VolumeId};
+use blockpool_block::{BLOCK_BYTES, FolderReply, VolumeId};
 use bytes::Bytes;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -100,6 +100,15 @@ impl ReadBuffers {
     }
 }
 
+/// A copy that counts against no share. A `Host` gets only such replies: it may keep one while it waits for another
+/// read, which would wait for the first one's room.
+pub fn uncounted(reply: FolderReply) -> FolderReply {
+    match reply {
+        FolderReply::Bytes(bytes) => FolderReply::Bytes(Bytes::copy_from_slice(&bytes)),
+        other => other,
+    }
+}
+
 impl Drop for Held {
     fn drop(&mut self) {
         self.held_blocks.fetch_sub(self.of_volume.num_permits(), Relaxed);
@@ -141,6 +150,13 @@ mod tests {
         assert_eq!(Vec::from_iter(held.iter().map(Vec::len)), [4, 4, 4, 4, 0, 0]);
         drop(held);
         assert_eq!(read_all(&buffers, 5).len(), 4);
+    }
+
+    #[tokio::test]
+    async fn replies_that_a_host_keeps_hold_up_no_later_read() {
+        let buffers = ReadBuffers::new(MEMORY_BYTES);
+        let replies = (0..10).flat_map(|_| read_all(&buffers, 1)).map(|bytes| uncounted(FolderReply::Bytes(bytes)));
+        assert_eq!(Vec::from_iter(replies).len(), 40);
     }
 
     #[tokio::test]

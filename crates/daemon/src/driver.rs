@@ -295,7 +295,7 @@ impl Driver {
                 self.at_array.remove(&tag);
                 self.array_watch.handle_folder_answer(clock::now(), tag, &result);
                 self.background.stats.array_errors += u64::from(!matches!(result, Ok(_) | Err(FolderError::Missing)));
-                self.tell_host(Input::Folder { tag, result });
+                self.tell_host(Input::Folder { tag, result: result.map(blockpool_array::uncounted) });
             }
             Event::Computed { tag } => self.tell_host(Input::Computed { tag }),
             Event::Probed(probe, result) => self.array_watch.handle_probed(clock::now(), &probe, &result),

@@ -139,15 +139,8 @@ impl blockpool_store::Io for Array<'_> {
                 self.paced_write(payload.iter().map(Payload::length).sum(), perform(op)).await
             }
             (FolderOp::Read { folder, file, bytes }, Purpose::Upkeep) => {
-                // A reply counts against the host's read buffers until it is dropped, and later parts may wait for those.
-                let read = async |bytes| match self
-                    .paced(1, perform(FolderOp::Read { folder: *folder, file: file.clone(), bytes }))
-                    .await?
-                {
-                    FolderReply::Bytes(bytes) => Ok(FolderReply::Bytes(bytes.to_vec().into())),
-                    other => Ok(other),
-                };
-                let parts = paced_parts(bytes.clone(), 1).map(&read);
+                let parts = paced_parts(bytes.clone(), 1)
+                    .map(|bytes| self.paced(1, perform(FolderOp::Read { folder: *folder, file: file.clone(), bytes })));
                 let mut joined = Vec::new();
                 for part in join_all(parts).await {
                     let Ok(FolderReply::Bytes(bytes)) = part else { return part };
