@@ -1,14 +1,16 @@
 //! A VM is about to run on this host: it starts, is restored, or migrates here.
 
-use super::background::{log, spawn};
 use super::domain::{Domain, Layer, Uuid};
-use super::ending::{end_all, resume_retries};
-use super::ledger::{Announcement, Held, StandIn, StandIns, Step};
-use super::site::{Site, Wanted};
+use super::notes::{Announcement, StandIn, StandIns};
 use super::stamp::Stamp;
 use super::virsh;
+use super::wanted::Wanted;
 use super::watch::{bitmap_refusal, has_bitmaps};
 use crate::commands::{AttachMode, Operator};
+use crate::manager::background::{log, spawn};
+use crate::manager::ending::{end_all, resume_retries};
+use crate::manager::ledger::{Held, Step};
+use crate::manager::site::Site;
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::{Attachments, Token};
 use futures::future::{join_all, try_join_all};

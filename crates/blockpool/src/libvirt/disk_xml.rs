@@ -1,7 +1,7 @@
 //! The `<disk>` element for a VM's XML.
 
-use super::site::Site;
 use crate::commands::Operator;
+use crate::manager::site::{Manager, Site};
 use anyhow::{Context, Result, anyhow};
 use blockpool_block::AttachmentName;
 use clap::{Args, ValueEnum};
@@ -37,7 +37,7 @@ pub enum Format {
 }
 
 pub async fn xml(config: &Path, request: &DiskXml) -> Result<String> {
-    let site = Site::load(config)?;
+    let site = Site::load(config, Manager::Libvirt)?;
     request.element(&site, &site.operator().await?, &request.attachment_name()?).await
 }
 

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use blockpool_block::AttachmentName;
 use roxmltree::{Document, Node};
 use std::fmt;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::path::PathBuf;
 use std::str::FromStr;
 
@@ -97,6 +97,14 @@ impl FromStr for Uuid {
         let has_form = text.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
         ensure!(has_form && text.chars().all(|c| c == '-' || c.is_ascii_hexdigit()), "{text:?} is not a UUID");
         Ok(Uuid(text.to_ascii_lowercase()))
+    }
+}
+
+impl Deref for Uuid {
+    type Target = str;
+
+    fn deref(&self) -> &str {
+        &self.0
     }
 }
 

@@ -1,11 +1,11 @@
 //! What each of libvirt's calls leads to.
 
 use super::arrival;
-use super::background::log;
 use super::domain::{Access, Domain};
-use super::ending::{end_all, resume_retries};
-use super::ledger::Step;
-use super::site::Site;
+use crate::manager::background::log;
+use crate::manager::ending::{end_all, resume_retries};
+use crate::manager::ledger::Step;
+use crate::manager::site::{Manager, Site};
 use anyhow::{Context, Result};
 use std::path::Path;
 
@@ -50,7 +50,7 @@ pub async fn hook(config: &Path, operation: &str, reason: &str) -> Result<Option
 async fn answer(config: &Path, call: Call, xml: &str) -> Result<Option<String>> {
     let domain = Domain::parse(xml)?;
     let may_be_ours = domain.sources.iter().any(|source| source.access != Access::Plain);
-    let site = match Site::load(config) {
+    let site = match Site::load(config, Manager::Libvirt) {
         Ok(site) => site,
         Err(error) if may_be_ours => return Err(error),
         Err(_) => return Ok(None),

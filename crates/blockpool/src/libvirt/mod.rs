@@ -4,20 +4,20 @@
 //! long. What needs either is left to two processes that outlive it: `watch` and `retry`.
 
 mod arrival;
-mod background;
 mod disk_xml;
 mod domain;
-mod ending;
 mod hook;
-mod ledger;
+mod notes;
 mod plug;
-mod site;
 mod stamp;
 mod virsh;
+mod wanted;
 mod watch;
 
+use crate::manager::background::logged;
+use crate::manager::ending;
+use crate::manager::site::Manager;
 use anyhow::Result;
-use background::logged;
 use clap::Subcommand;
 use disk_xml::DiskXml;
 use domain::Uuid;
@@ -64,7 +64,7 @@ impl Command {
             Command::Hook { operation, reason, .. } => return hook::hook(config, &operation, &reason).await,
             Command::Plug { vm, disk, persistent } => plug::plug(config, &vm, &disk, persistent).await?,
             Command::Watch { vm, incoming, overlays } => logged(watch::watch(config, &vm, incoming, &overlays).await)?,
-            Command::Retry => logged(ending::retry(config).await)?,
+            Command::Retry => logged(ending::retry(config, Manager::Libvirt).await)?,
         }
         Ok(None)
     }

@@ -1,17 +1,17 @@
 //! Hot-plug, for which libvirt calls no hook.
 
 use super::disk_xml::DiskXml;
-use super::ending::end;
-use super::ledger::{Held, Step};
-use super::site::Site;
 use super::virsh;
 use crate::commands::AttachMode;
+use crate::manager::ending::end;
+use crate::manager::ledger::{Held, Step};
+use crate::manager::site::{Manager, Site};
 use anyhow::{Context, Result, ensure};
 use std::path::Path;
 
 /// From then on the hook treats the disk like the VM's others.
 pub async fn plug(config: &Path, vm: &str, request: &DiskXml, is_persistent: bool) -> Result<()> {
-    let (site, uuid, name) = (Site::load(config)?, virsh::uuid_of(vm)?, request.attachment_name()?);
+    let (site, uuid, name) = (Site::load(config, Manager::Libvirt)?, virsh::uuid_of(vm)?, request.attachment_name()?);
     ensure!(
         virsh::is_running(&uuid)?,
         "{vm} is not running on this host; add what `blockpool libvirt xml` prints to its definition"

@@ -1,13 +1,13 @@
 //! The process that stays with a VM from `prepare` until it runs here and has its stamp.
 
-use super::background::log;
 use super::domain::Uuid;
-use super::ending::end_all;
-use super::ledger::Step;
-use super::site::Site;
 use super::stamp::Stamp;
 use super::virsh::{self, VirshError};
 use crate::commands::Operator;
+use crate::manager::background::log;
+use crate::manager::ending::end_all;
+use crate::manager::ledger::Step;
+use crate::manager::site::{Manager, Site};
 use anyhow::{Result, bail};
 use std::path::Path;
 use std::time::Duration;
@@ -25,7 +25,7 @@ const BITMAPS_BYTE: usize = 95;
 
 /// `overlays` are those of its disks that QEMU writes as qcow2.
 pub async fn watch(config: &Path, vm: &Uuid, is_incoming: bool, overlays: &[String]) -> Result<()> {
-    let site = Site::load(config)?;
+    let site = Site::load(config, Manager::Libvirt)?;
     let (mut stamped, mut operator) = (Stamp::default(), None);
     loop {
         let stamp = site.ledger.stamp(vm)?;

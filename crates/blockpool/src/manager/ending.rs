@@ -1,9 +1,8 @@
 //! Handovers and detaches. They name a token, so they may be late or repeated (A6), and are tried until they succeed.
 
 use super::background::{log, spawn};
-use super::domain::Uuid;
 use super::ledger::{Held, Step};
-use super::site::Site;
+use super::site::{Manager, Site};
 use crate::commands::{Handover, Operator};
 use anyhow::{Context, Result, anyhow};
 use futures::future::join_all;
@@ -11,19 +10,19 @@ use std::path::Path;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
-/// For how long the hook tries by itself. libvirt can do nothing else with the VM meanwhile.
+/// For how long the hook tries by itself. Its manager can do nothing else with the VM meanwhile.
 const IN_THE_HOOK: Duration = Duration::from_secs(5);
 /// So that a disk that can't be served doesn't hold up a handover that is owed later.
 const EACH_RETRY: Duration = Duration::from_secs(10);
 /// A migrated guest may be waiting, so this doesn't grow.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-pub async fn end_all(site: &Site, vm: &Uuid, step: Step) -> Result<()> {
+pub async fn end_all(site: &Site, vm: &str, step: Step) -> Result<()> {
     end(site, vm, site.ledger.held(vm)?, step).await
 }
 
 /// What doesn't succeed at once is left to [`retry`].
-pub async fn end(site: &Site, vm: &Uuid, tokens: Vec<Held>, step: Step) -> Result<()> {
+pub async fn end(site: &Site, vm: &str, tokens: Vec<Held>, step: Step) -> Result<()> {
     if tokens.is_empty() {
         return Ok(());
     }
@@ -42,8 +41,8 @@ pub fn resume_retries(site: &Site) -> Result<()> {
 }
 
 /// Ends when nothing is owed any more.
-pub async fn retry(config: &Path) -> Result<()> {
-    let site = Site::load(config)?;
+pub async fn retry(config: &Path, manager: Manager) -> Result<()> {
+    let site = Site::load(config, manager)?;
     let _lock = site.ledger.lock_for_retries()?;
     loop {
         let owed = site.ledger.owed()?;

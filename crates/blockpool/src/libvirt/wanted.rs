@@ -1,20 +1,9 @@
-//! This host, as its configuration describes it.
+//! Which of a VM's disks the hook has to attach.
 
 use super::domain::{Access, Domain, Layer, Source};
-use super::ledger::Ledger;
-use crate::commands::{AttachMode, AttachOptions, Operator};
-use anyhow::{Context, Result, bail, ensure};
-use blockpool_block::Token;
-use blockpool_config::Config;
-use std::path::{Path, PathBuf};
-
-pub struct Site {
-    pub config_path: PathBuf,
-    pub socket: PathBuf,
-    pub ledger: Ledger,
-    config: Config,
-    host: String,
-}
+use crate::manager::site::Site;
+use anyhow::{Result, bail, ensure};
+use std::path::Path;
 
 /// A disk that a VM opens as `DISK@NAME`.
 pub struct Wanted {
@@ -24,27 +13,6 @@ pub struct Wanted {
 }
 
 impl Site {
-    pub fn load(config_path: &Path) -> Result<Site> {
-        let config_path = std::path::absolute(config_path)?;
-        let config = Config::load(&config_path)?;
-        let host = config.host.clone().context("the configuration has no [host] section; run this on a hypervisor")?;
-        let ledger = Ledger::beside(&host.nbd_socket);
-        Ok(Site { config_path, ledger, socket: host.nbd_socket, config, host: host.name })
-    }
-
-    pub async fn operator(&self) -> Result<Operator> {
-        Operator::connect(&self.config).await
-    }
-
-    pub async fn attach(&self, operator: &Operator, disk: &str, name: &str, mode: AttachMode) -> Result<Token> {
-        let options = AttachOptions { name: Some(name.to_owned()), mode, ..self.attach_options() };
-        Ok(operator.attach(disk, options).await?.token)
-    }
-
-    pub fn attach_options(&self) -> AttachOptions {
-        AttachOptions { host: self.host.clone(), ..AttachOptions::default() }
-    }
-
     /// Fails for XML with which QEMU could not work.
     pub fn wanted_by(&self, domain: &Domain) -> Result<Vec<Wanted>> {
         let mut wanted: Vec<Wanted> = Vec::new();

@@ -2,48 +2,20 @@
 //!
 //! | Path | Holds |
 //! |---|---|
-//! | `announced/UUID` | That the next `prepare` may be that of a migration or a restore |
-//! | `running/UUID/TOKEN` | The name of that attachment's disk |
+//! | `running/VM/TOKEN` | The name of that attachment's disk |
 //! | `detach/TOKEN`, `retire/TOKEN`, `handover/TOKEN` | The same file once the VM has ended, until that step has succeeded |
-//! | `stand-ins/UUID` | The tokens of restores that have failed |
 //!
 //! Each change is one rename or removal, so a process that is killed leaves no half of one.
 
-use super::domain::Uuid;
-use super::stamp::Stamp;
 use anyhow::{Context, Result};
 use blockpool_block::Token;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 pub struct Ledger(PathBuf);
-
-/// `prepare` is called alike for a start, a migration and a restore. An earlier call tells them apart.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Announcement {
-    /// `at` is the machine's uptime.
-    Migration {
-        source: Stamp,
-        at: Duration,
-    },
-    Restore,
-}
-
-/// A restore replaces the saved token before QEMU starts. If the guest then never runs, the disk is still as it was
-/// saved, and the next try resumes after this token.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct StandIn {
-    pub saved: Token,
-    pub token: Token,
-}
-
-/// By the names of the disks.
-pub type StandIns = BTreeMap<String, StandIn>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Held {
@@ -71,46 +43,20 @@ impl Step {
 }
 
 impl Ledger {
-    pub fn beside(socket: &Path) -> Ledger {
-        Ledger(socket.with_added_extension("libvirt"))
+    pub fn beside(socket: &Path, ending: &str) -> Ledger {
+        Ledger(socket.with_added_extension(ending))
     }
 
-    pub fn announce(&self, vm: &Uuid, announcement: &Announcement) -> Result<()> {
-        put(&self.path("announced", vm), announcement)
-    }
-
-    pub fn take_announcement(&self, vm: &Uuid) -> Result<Option<Announcement>> {
-        let path = self.path("announced", vm);
-        let announcement = get(&path)?;
-        remove(&path).map(|()| announcement)
-    }
-
-    pub fn stand_ins(&self, vm: &Uuid) -> Result<StandIns> {
-        get(&self.path("stand-ins", vm)).map(Option::unwrap_or_default)
-    }
-
-    pub fn keep_stand_ins(&self, vm: &Uuid, stand_ins: &StandIns) -> Result<()> {
-        put(&self.path("stand-ins", vm), stand_ins)
-    }
-
-    pub fn drop_stand_ins(&self, vm: &Uuid) -> Result<()> {
-        remove(&self.path("stand-ins", vm))
-    }
-
-    pub fn hold(&self, vm: &Uuid, held: &Held) -> Result<()> {
+    pub fn hold(&self, vm: &str, held: &Held) -> Result<()> {
         put(&self.path("running", vm).join(held.token.to_string()), &held.disk)
     }
 
-    pub fn held(&self, vm: &Uuid) -> Result<Vec<Held>> {
+    pub fn held(&self, vm: &str) -> Result<Vec<Held>> {
         list(&self.path("running", vm))
     }
 
-    pub fn stamp(&self, vm: &Uuid) -> Result<Stamp> {
-        Ok(Stamp(self.held(vm)?.into_iter().map(|held| (held.disk, held.token)).collect()))
-    }
-
     /// From now on that step is owed for the token, unless the VM had already given it up.
-    pub fn end(&self, vm: &Uuid, token: Token, step: Step) -> Result<()> {
+    pub fn end(&self, vm: &str, token: Token, step: Step) -> Result<()> {
         let (running, owed) = (self.path("running", vm), self.path(step.word(), token));
         make_folder_of(&owed)?;
         unless_missing(&owed, fs::rename(running.join(token.to_string()), &owed))?;
@@ -137,12 +83,12 @@ impl Ledger {
         lock.with_context(|| trouble(&self.0))
     }
 
-    fn path(&self, folder: &str, name: impl ToString) -> PathBuf {
+    pub fn path(&self, folder: &str, name: impl ToString) -> PathBuf {
         self.0.join(folder).join(name.to_string())
     }
 }
 
-fn put(path: &Path, value: &impl Serialize) -> Result<()> {
+pub fn put(path: &Path, value: &impl Serialize) -> Result<()> {
     make_folder_of(path)?;
     let partial = path.with_added_extension("partial");
     fs::write(&partial, serde_json::to_vec(value)?)
@@ -150,12 +96,12 @@ fn put(path: &Path, value: &impl Serialize) -> Result<()> {
         .with_context(|| trouble(path))
 }
 
-fn get<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+pub fn get<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
     let bytes = unless_missing(path, fs::read(path))?;
     bytes.map(|bytes| serde_json::from_slice(&bytes)).transpose().with_context(|| trouble(path))
 }
 
-fn remove(path: &Path) -> Result<()> {
+pub fn remove(path: &Path) -> Result<()> {
     unless_missing(path, fs::remove_file(path)).map(drop)
 }
 

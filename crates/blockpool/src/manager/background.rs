@@ -6,10 +6,10 @@ use std::ffi::CString;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
-/// Runs that subcommand of `libvirt`. It gets none of the hook's pipes, since libvirt waits until those are closed.
+/// Runs that subcommand of the site's manager. It gets none of the hook's pipes, since the manager waits until those are closed.
 pub fn spawn(site: &Site, subcommand: &str, arguments: impl IntoIterator<Item = String>) -> Result<()> {
     let mut command = Command::new(std::env::current_exe()?);
-    command.arg("--config").arg(&site.config_path).args(["libvirt", subcommand]).args(arguments);
+    command.arg("--config").arg(&site.config_path).args([site.manager.word(), subcommand]).args(arguments);
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
     command.spawn().map(drop).with_context(|| format!("can't start the hook's process `{subcommand}`"))
 }

@@ -1,0 +1,54 @@
+//! This host, as its configuration describes it.
+
+use super::ledger::Ledger;
+use crate::commands::{AttachMode, AttachOptions, Operator};
+use anyhow::{Context, Result};
+use blockpool_block::Token;
+use blockpool_config::Config;
+use std::path::{Path, PathBuf};
+
+pub struct Site {
+    pub manager: Manager,
+    pub config_path: PathBuf,
+    pub socket: PathBuf,
+    pub ledger: Ledger,
+    config: Config,
+    host: String,
+}
+
+#[derive(Clone, Copy)]
+pub enum Manager {
+    Libvirt,
+}
+
+impl Manager {
+    /// Its subcommand, and the ending of its ledger's folder.
+    pub fn word(self) -> &'static str {
+        match self {
+            Manager::Libvirt => "libvirt",
+        }
+    }
+}
+
+impl Site {
+    pub fn load(config_path: &Path, manager: Manager) -> Result<Site> {
+        let config_path = std::path::absolute(config_path)?;
+        let config = Config::load(&config_path)?;
+        let host = config.host.clone().context("the configuration has no [host] section; run this on a hypervisor")?;
+        let ledger = Ledger::beside(&host.nbd_socket, manager.word());
+        Ok(Site { manager, config_path, ledger, socket: host.nbd_socket, config, host: host.name })
+    }
+
+    pub async fn operator(&self) -> Result<Operator> {
+        Operator::connect(&self.config).await
+    }
+
+    pub async fn attach(&self, operator: &Operator, disk: &str, name: &str, mode: AttachMode) -> Result<Token> {
+        let options = AttachOptions { name: Some(name.to_owned()), mode, ..self.attach_options() };
+        Ok(operator.attach(disk, options).await?.token)
+    }
+
+    pub fn attach_options(&self) -> AttachOptions {
+        AttachOptions { host: self.host.clone(), ..AttachOptions::default() }
+    }
+}
