@@ -5,11 +5,12 @@ use super::clock;
 use super::log_limit::LogLimit;
 use super::mailbox::{Event, Mailbox};
 use super::opened::{Opened, Opening};
-use blockpool_block::{Attachment, DiskRecord, HostId, Image};
+use blockpool_block::{Attachment, DiskRecord, HostId, Image, Volume, VolumeName};
 use blockpool_cluster::etcd::{Etcd, EtcdError, Named};
 use blockpool_disk::{Command, CommandError, Head, Outcome, Tenure};
 use blockpool_host::Export;
-use blockpool_nbd::{ExportInfo, Exports};
+use blockpool_nbd::{DirtyBitmap, ExportInfo, Exports};
+use blockpool_store::{Description, Snapshot};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
@@ -142,7 +143,9 @@ impl Catalog {
     ) -> Result<(ExportInfo, Opened), Refusal> {
         let mut look_up = std::pin::pin!(self.mailbox.command(record.id, Command::LookUp));
         let mut answer = timeout(DESCRIBE_WITHIN, &mut look_up).await.ok();
-        if !matches!(answer, Some(Some(Ok(_) | Err(CommandError::Deleted)))) {
+        let snapshot = asked.strip_prefix(&*record.name).and_then(|rest| rest.strip_prefix('/'));
+        // No head shows the snapshots.
+        if snapshot.is_none() && !matches!(answer, Some(Some(Ok(_) | Err(CommandError::Deleted)))) {
             let witnessed = match no_etcd {
                 None => self.etcd.witness(record.id).await.map(|entry| entry.map(|it| it.head)),
                 Some(error) => Err(error),
@@ -154,12 +157,17 @@ impl Catalog {
                 // The client may know of an attachment that this host has missed.
                 (_, Err(error)) => return Err(error.into()),
                 (Some(Err(why)), Ok(_)) => return Err(Refusal::Final(why)),
-                (None, Ok(_)) if answer.is_none() => answer = timeout(WAIT_FOR_NEWS, look_up).await.ok(),
                 (None, Ok(_)) => {}
             }
         }
+        if answer.is_none() {
+            answer = timeout(WAIT_FOR_NEWS, look_up).await.ok();
+        }
         match answer.flatten() {
             Some(Ok(Outcome::Found(head, description))) => {
+                if let Some(snapshot) = snapshot {
+                    return self.open_snapshot(&record, head, description, snapshot).map_err(Refusal::Final);
+                }
                 let (size_bytes, origin) = (description.size_bytes, description.origin);
                 let record = DiskRecord { size_bytes, origin, home: description.home.map(|it| it.volume), ..record };
                 self.remember_disk(record.clone(), Some(head.clone()));
@@ -178,19 +186,25 @@ impl Catalog {
             return Err(self.log_refusal(&name, format!("{asked:?} is gone, and an image has its name")));
         }
         let info = ExportInfo { size_bytes: image.volume.size_bytes, read_only: true, multi_conn: true };
-        let (volumes, _opening) = (vec![image.volume.clone()], self.begin_opening(&name));
-        Ok((
-            info,
-            Opened {
-                name,
-                export: Export::Image(image),
-                volumes,
-                access: Access::ReadOnly,
-                via: self.via,
-                home_lock: None,
-                _opening,
-            },
-        ))
+        let volumes = vec![image.volume.clone()];
+        Ok((info, self.for_reading(name, Export::Image(image), volumes)))
+    }
+
+    fn open_snapshot(
+        &self,
+        DiskRecord { id, name, .. }: &DiskRecord,
+        head: Head,
+        description: Description,
+        asked: &str,
+    ) -> Result<(ExportInfo, Opened), String> {
+        let unknown = || format!("disk {name} has no snapshot {asked:?}; see `blockpool disk snapshots {name}`");
+        let &Snapshot { position, size_bytes, ref origin, .. } = description.snapshot(asked).ok_or_else(unknown)?;
+        origin.iter().try_for_each(|image| self.check_index(name, image))?;
+        let export = blockpool_disk::Export { disk: *id, head, token: None, snapshot: Some(position) };
+        let volumes = origin.iter().map(|image| image.volume.clone()).collect();
+        let opened = self.for_reading(name.clone(), Export::Disk(Box::new(export)), volumes);
+        let info = ExportInfo { size_bytes, read_only: true, multi_conn: true };
+        Ok((info, Opened { snapshots: description.snapshots, ..opened }))
     }
 
     fn open_disk(&self, record: &DiskRecord, head: Head, asked: &str) -> Result<(ExportInfo, Opened), String> {
@@ -209,19 +223,13 @@ impl Catalog {
         let info = ExportInfo { size_bytes: record.size_bytes, read_only: token.is_none(), multi_conn };
         let access = token.map_or(Access::ReadOnly, |token| Access::of(token, &head.attachments));
         let volumes = record.origin.iter().map(|image| &image.volume).chain(&record.home).cloned().collect();
-        let export = Export::Disk(Box::new(blockpool_disk::Export { disk: record.id, head, token }));
-        Ok((
-            info,
-            Opened {
-                _opening: self.begin_opening(&name),
-                name,
-                export,
-                volumes,
-                access,
-                via: self.via,
-                home_lock: None,
-            },
-        ))
+        let export = Export::Disk(Box::new(blockpool_disk::Export { disk: record.id, head, token, snapshot: None }));
+        Ok((info, Opened { access, ..self.for_reading(name, export, volumes) }))
+    }
+
+    fn for_reading(&self, name: VolumeName, export: Export, volumes: Vec<Volume>) -> Opened {
+        let (access, via, _opening) = (Access::ReadOnly, self.via, self.begin_opening(&name));
+        Opened { name, export, volumes, snapshots: Vec::new(), access, via, home_lock: None, _opening }
     }
 
     fn check_index(&self, name: &str, Image { volume, index, .. }: &Image) -> Result<(), String> {
@@ -274,8 +282,13 @@ impl Exports for Catalog {
         }
     }
 
+    async fn dirty_bitmaps(&mut self, asked: &str) -> Result<Vec<DirtyBitmap>, String> {
+        let snapshots = if asked.contains('/') { self.open(asked).await?.1.snapshots } else { Vec::new() };
+        Ok(snapshots.into_iter().map(|it| DirtyBitmap { alias: it.pinned_name(), name: it.name }).collect())
+    }
+
     async fn open(&mut self, asked: &str) -> Result<(ExportInfo, Opened), String> {
-        let name = asked.split_once('@').map_or(asked, |(name, _)| name);
+        let name = asked.split_once(['@', '/']).map_or(asked, |(name, _)| name);
         let (_opening, deadline) = (self.begin_opening(name), Instant::now() + WAIT_FOR_NEWS);
         loop {
             // Without the box, every handshake would have room for a lookup from its first byte on (R30).

@@ -15,7 +15,7 @@ use blockpool_cluster::links::{self, Answer, Caller, Question};
 use blockpool_cluster::socket::Established;
 use blockpool_cluster::tls::Knock;
 use blockpool_disk::{Command, CommandError};
-use blockpool_nbd::{ExportInfo, Exports, Handshake, Outcome, Tls};
+use blockpool_nbd::{DirtyBitmap, ExportInfo, Exports, Handshake, Outcome, Tls};
 use rustls::ServerConfig;
 use std::io;
 use std::sync::Arc;
@@ -198,6 +198,10 @@ impl Exports for Handshakes {
 
     async fn list_after(&mut self, last: &str) -> Result<Vec<String>, String> {
         self.catalog.list_after(last).await
+    }
+
+    async fn dirty_bitmaps(&mut self, name: &str) -> Result<Vec<DirtyBitmap>, String> {
+        self.catalog.dirty_bitmaps(name).await
     }
 
     async fn open(&mut self, name: &str) -> Result<(ExportInfo, Opened), String> {

@@ -3,7 +3,10 @@
 use super::access::{Access, Transport};
 use super::home_locks::HomeLock;
 use blockpool_block::{Volume, VolumeName};
+use blockpool_disk::Aspect;
 use blockpool_host::Export;
+use blockpool_nbd::Context;
+use blockpool_store::Snapshot;
 use std::sync::Arc;
 
 pub struct Opened {
@@ -11,6 +14,8 @@ pub struct Opened {
     pub export: Export,
     /// Those that its reads may go to: an image's, and a plain disk's home volume.
     pub volumes: Vec<Volume>,
+    /// For a snapshot, all of its disk's. Each is offered as a dirty bitmap.
+    pub snapshots: Vec<Snapshot>,
     pub access: Access,
     pub via: Transport,
     pub home_lock: Option<HomeLock>,
@@ -18,6 +23,15 @@ pub struct Opened {
 }
 
 impl Opened {
+    pub fn aspects(&self, contexts: &[Context]) -> Box<[Aspect]> {
+        let position_of = |name: &str| self.snapshots.iter().find(|it| it.is_named(name)).map(|it| it.position);
+        let aspect = |context: &Context| match context {
+            Context::Allocation => Aspect::Zeros,
+            Context::DirtyBitmap(name) => Aspect::ChangesFrom(position_of(name)),
+        };
+        contexts.iter().map(aspect).collect()
+    }
+
     /// A home volume has its disk's identity.
     pub fn home(&self) -> Option<&Volume> {
         let Export::Disk(export) = &self.export else { return None };

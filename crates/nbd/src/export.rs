@@ -36,7 +36,7 @@ impl ExportInfo {
         let allowed_flags = match command {
             Command::Disconnect => return Ok(()),
             Command::Unknown(_) => return refuse(Errno::INVALID, "unknown command"),
-            Command::BlockStatus if style == ReplyStyle::WithAllocation => Request::FUA | Request::ONE_EXTENT,
+            Command::BlockStatus if style == ReplyStyle::WithBlockStatus => Request::FUA | Request::ONE_EXTENT,
             Command::BlockStatus => return refuse(Errno::INVALID, "no metadata context has been chosen"),
             Command::Read => Request::FUA | Request::DONT_FRAGMENT,
             Command::Write | Command::Flush | Command::Trim => Request::FUA,

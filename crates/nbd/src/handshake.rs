@@ -1,5 +1,6 @@
 //! A server's side of negotiation. It reads exactly what it needs, so the stream can be handed on as it is.
 
+use crate::context::{Context, DirtyBitmap, Queries};
 use crate::option::{self, ClientOption};
 use crate::{ExportInfo, MAX_PAYLOAD_BYTES, ProtocolError, ReplyStyle};
 use bytes::BufMut;
@@ -27,6 +28,11 @@ pub trait Exports {
     /// Also called for a client that only asks about the export.
     async fn open(&mut self, name: &str) -> Result<(ExportInfo, Self::Export), String>;
 
+    /// Those that this export offers as metadata contexts.
+    async fn dirty_bitmaps(&mut self, _name: &str) -> Result<Vec<DirtyBitmap>, String> {
+        Ok(Vec::new())
+    }
+
     /// Answers an option that this crate doesn't know, or gives `None` if it is unsupported.
     async fn extension(&mut self, _code: u32, _data: &[u8]) -> Option<Result<Vec<u8>, String>> {
         None
@@ -47,6 +53,8 @@ pub struct Negotiated<E> {
     pub export: E,
     pub info: ExportInfo,
     pub style: ReplyStyle,
+    /// A reply with block status has a part for each, in this order.
+    pub contexts: Vec<Context>,
 }
 
 #[derive(Debug)]
@@ -63,6 +71,9 @@ pub enum Outcome<E> {
 pub struct Handshake {
     no_zeroes: bool,
     style: ReplyStyle,
+    contexts: Vec<Context>,
+    /// The export that they were chosen for, if not every export has them.
+    chosen_for: Option<String>,
     /// The option being answered, and the answer so far.
     code: u32,
     answer: Vec<u8>,
@@ -84,7 +95,15 @@ impl Handshake {
             return Err(ProtocolError("the client set a flag that was not offered").into());
         }
         let no_zeroes = flags & u32::from(option::NO_ZEROES) != 0;
-        Ok(Handshake { no_zeroes, style: ReplyStyle::Simple, code: 0, answer: Vec::new(), listed: None })
+        Ok(Handshake {
+            no_zeroes,
+            style: ReplyStyle::Simple,
+            contexts: Vec::new(),
+            chosen_for: None,
+            code: 0,
+            answer: Vec::new(),
+            listed: None,
+        })
     }
 
     /// Answers options for as long as the client likes, so the caller should set a time limit.
@@ -129,8 +148,8 @@ impl Handshake {
         tls: Tls,
     ) -> Option<Outcome<E::Export>> {
         // A new choice replaces the last, even if it fails.
-        if self.code == option::SET_META_CONTEXT && self.style == ReplyStyle::WithAllocation {
-            self.style = ReplyStyle::Structured;
+        if self.code == option::SET_META_CONTEXT {
+            self.contexts.clear();
         }
         match (ClientOption::decode(self.code, data), tls) {
             (Ok(ClientOption::Abort), _) => {
@@ -148,19 +167,21 @@ impl Handshake {
             (Ok(ClientOption::StartTls), Tls::Off) => self.refuse(option::ERROR_POLICY, "TLS is not set up here"),
             (Ok(ClientOption::StartTls), Tls::Started) => self.refuse(option::ERROR_INVALID, "TLS has already begun"),
             (Ok(ClientOption::StructuredReply), _) => {
-                if self.style == ReplyStyle::Simple {
-                    self.style = ReplyStyle::Structured;
-                }
+                self.style = ReplyStyle::Structured;
                 self.reply(option::REPLY_ACK, &[]);
             }
-            (Ok(ClientOption::MetaContext { .. }), _) if !E::HAS_BLOCK_STATUS => {
+            (Ok(ClientOption::MetaContext(_)), _) if !E::HAS_BLOCK_STATUS => {
                 self.refuse(option::ERROR_UNSUPPORTED, "unsupported option")
             }
-            (Ok(ClientOption::MetaContext { wants_allocation }), _) => self.offer_contexts(wants_allocation),
+            (Ok(ClientOption::MetaContext(queries)), _) => self.offer_contexts(queries, exports).await,
             (Ok(ClientOption::List), _) => self.list(exports.list().await),
-            (Ok(ClientOption::Info(name)), _) => drop(self.describe(exports.open(name).await)),
-            (Ok(ClientOption::Go(name)), _) => return self.describe(exports.open(name).await).map(Outcome::Transmit),
-            (Ok(ClientOption::ExportName(name)), _) => return Some(self.describe_briefly(exports.open(name).await)),
+            (Ok(ClientOption::Info(name)), _) => drop(self.describe(name, exports.open(name).await)),
+            (Ok(ClientOption::Go(name)), _) => {
+                return self.describe(name, exports.open(name).await).map(Outcome::Transmit);
+            }
+            (Ok(ClientOption::ExportName(name)), _) => {
+                return Some(self.describe_briefly(name, exports.open(name).await));
+            }
             (Ok(ClientOption::Other), _) => match exports.extension(self.code, data).await {
                 Some(Ok(data)) => self.reply(option::REPLY_ACK, &data),
                 Some(Err(message)) => self.refuse(option::ERROR_POLICY, &message),
@@ -170,18 +191,31 @@ impl Handshake {
         None
     }
 
-    fn offer_contexts(&mut self, wants_allocation: bool) {
+    async fn offer_contexts(&mut self, queries: Queries<'_>, exports: &mut impl Exports) {
         if self.style == ReplyStyle::Simple {
             return self.refuse(option::ERROR_INVALID, "metadata contexts need structured replies");
         }
-        if wants_allocation {
-            let mut id = 0;
-            if self.code == option::SET_META_CONTEXT {
-                (id, self.style) = (option::ALLOCATION_ID, ReplyStyle::WithAllocation);
-            }
-            self.reply(option::REPLY_META_CONTEXT, &[&id.to_be_bytes(), option::ALLOCATION.as_bytes()].concat());
+        let bitmaps = if queries.may_want_bitmaps() { exports.dirty_bitmaps(queries.export).await } else { Ok(vec![]) };
+        let contexts = match bitmaps {
+            Ok(bitmaps) => queries.select(bitmaps),
+            Err(message) => return self.refuse(option::ERROR_UNKNOWN, &message),
+        };
+        for (context, id) in contexts.iter().zip(option::FIRST_CONTEXT_ID..) {
+            let id = if queries.is_list { 0 } else { id };
+            self.reply(option::REPLY_META_CONTEXT, &[&id.to_be_bytes(), context.to_string().as_bytes()].concat());
         }
         self.reply(option::REPLY_ACK, &[]);
+        if !queries.is_list {
+            self.chosen_for = contexts.iter().any(|it| *it != Context::Allocation).then(|| queries.export.into());
+            self.contexts = contexts;
+        }
+    }
+
+    fn agree<E>(&self, name: &str, info: ExportInfo, export: E) -> Negotiated<E> {
+        if self.contexts.is_empty() || self.chosen_for.as_ref().is_some_and(|other| other != name) {
+            return Negotiated { export, info, style: self.style, contexts: Vec::new() };
+        }
+        Negotiated { export, info, style: ReplyStyle::WithBlockStatus, contexts: self.contexts.clone() }
     }
 
     fn list(&mut self, names: Result<Vec<String>, String>) {
@@ -195,7 +229,7 @@ impl Handshake {
         }
     }
 
-    fn describe<E>(&mut self, opened: Result<(ExportInfo, E), String>) -> Option<Negotiated<E>> {
+    fn describe<E>(&mut self, name: &str, opened: Result<(ExportInfo, E), String>) -> Option<Negotiated<E>> {
         let (info, export) = opened.map_err(|message| self.refuse(option::ERROR_UNKNOWN, &message)).ok()?;
         let mut data = Vec::new();
         data.put_u16(option::INFO_EXPORT);
@@ -207,15 +241,15 @@ impl Handshake {
         [1, PREFERRED_BLOCK_BYTES, MAX_PAYLOAD_BYTES].into_iter().for_each(|bytes| data.put_u32(bytes));
         self.reply(option::REPLY_INFO, &data);
         self.reply(option::REPLY_ACK, &[]);
-        Some(Negotiated { export, info, style: self.style })
+        Some(self.agree(name, info, export))
     }
 
-    fn describe_briefly<E>(&mut self, opened: Result<(ExportInfo, E), String>) -> Outcome<E> {
+    fn describe_briefly<E>(&mut self, name: &str, opened: Result<(ExportInfo, E), String>) -> Outcome<E> {
         let Ok((info, export)) = opened else { return Outcome::Closed };
         self.answer.put_u64(info.size_bytes);
         self.answer.put_u16(info.flags(self.style));
         self.answer.put_bytes(0, if self.no_zeroes { 0 } else { 124 });
-        Outcome::Transmit(Negotiated { export, info, style: self.style })
+        Outcome::Transmit(self.agree(name, info, export))
     }
 
     fn reply(&mut self, kind: u32, data: &[u8]) {

@@ -2,6 +2,7 @@
 //! side of negotiation, and [`Negotiation`] and [`Client`] are the client.
 
 mod client;
+mod context;
 mod export;
 mod handshake;
 mod negotiation;
@@ -11,10 +12,11 @@ mod request;
 mod uri;
 
 pub use client::{Client, ClientError, Pending};
+pub use context::{Context, DirtyBitmap, Queries};
 pub use export::{ExportInfo, Refusal};
 pub use handshake::{Exports, Handshake, Negotiated, Outcome, Tls};
 pub use negotiation::{Negotiation, NegotiationError};
-pub use reply::{Errno, Extent, ReplyStyle, SimpleReply};
+pub use reply::{Errno, Extent, ExtentState, ReplyStyle, SimpleReply};
 pub use request::{Command, Request};
 pub use uri::{Address, Stream, Uri, UriError, keep_alive};
 

@@ -1,6 +1,7 @@
 //! The messages of fixed newstyle negotiation, on the wire.
 
 use crate::ProtocolError;
+use crate::context::Queries;
 use bytes::{Buf, BufMut};
 
 pub(crate) const GREETING_MAGIC: u64 = u64::from_be_bytes(*b"NBDMAGIC");
@@ -20,9 +21,8 @@ pub(crate) const STRUCTURED_REPLY: u32 = 8;
 const LIST_META_CONTEXT: u32 = 9;
 pub(crate) const SET_META_CONTEXT: u32 = 10;
 
-/// The only metadata context, and the number that stands for it once it is chosen.
-pub(crate) const ALLOCATION: &str = "base:allocation";
-pub(crate) const ALLOCATION_ID: u32 = 1;
+/// The metadata contexts that a client has chosen are numbered from here.
+pub(crate) const FIRST_CONTEXT_ID: u32 = 1;
 
 pub(crate) const REPLY_ACK: u32 = 1;
 pub(crate) const REPLY_SERVER: u32 = 2;
@@ -45,7 +45,7 @@ const MAX_REPLY_BYTES: usize = 64 << 10;
 const MAX_STRING_BYTES: usize = 4096;
 
 /// What a client asks during negotiation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ClientOption<'a> {
     ExportName(&'a str),
     Abort,
@@ -54,10 +54,8 @@ pub enum ClientOption<'a> {
     Info(&'a str),
     Go(&'a str),
     StructuredReply,
-    /// Lists or chooses metadata contexts. Every export has the same.
-    MetaContext {
-        wants_allocation: bool,
-    },
+    /// Lists or chooses metadata contexts.
+    MetaContext(Queries<'a>),
     Other,
 }
 
@@ -83,9 +81,7 @@ impl ClientOption<'_> {
             INFO => ClientOption::Info(requested_export(data)?),
             GO => ClientOption::Go(requested_export(data)?),
             STRUCTURED_REPLY => ClientOption::StructuredReply,
-            LIST_META_CONTEXT | SET_META_CONTEXT => {
-                ClientOption::MetaContext { wants_allocation: wants_allocation(code, data)? }
-            }
+            LIST_META_CONTEXT | SET_META_CONTEXT => ClientOption::MetaContext(queries(code, data)?),
             _ => ClientOption::Other,
         })
     }
@@ -136,18 +132,15 @@ fn requested_export(data: &[u8]) -> Result<&str, ProtocolError> {
     }
 }
 
-/// Only a list may ask for a whole namespace, or with no query for everything.
-fn wants_allocation(code: u32, data: &[u8]) -> Result<bool, ProtocolError> {
+fn queries(code: u32, data: &[u8]) -> Result<Queries<'_>, ProtocolError> {
     let malformed = ProtocolError("the list of queries has the wrong length");
-    let (_export, mut queries) = decode_name(data)?;
-    let (count, is_list) = (queries.try_get_u32().map_err(|_| malformed)?, code == LIST_META_CONTEXT);
-    let mut is_wanted = is_list && count == 0;
-    for _ in 0..count {
+    let ((export, mut rest), mut queries) = (decode_name(data)?, Vec::new());
+    for _ in 0..rest.try_get_u32().map_err(|_| malformed)? {
         let query;
-        (query, queries) = decode_name(queries)?;
-        is_wanted |= query == ALLOCATION || is_list && query == "base:";
+        (query, rest) = decode_name(rest)?;
+        queries.push(query);
     }
-    if queries.is_empty() { Ok(is_wanted) } else { Err(malformed) }
+    if rest.is_empty() { Ok(Queries { export, queries, is_list: code == LIST_META_CONTEXT }) } else { Err(malformed) }
 }
 
 fn string(bytes: &[u8]) -> Result<&str, ProtocolError> {

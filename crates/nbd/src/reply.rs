@@ -1,6 +1,6 @@
 //! Replies on the wire.
 
-use crate::option::{ALLOCATION_ID, truncate};
+use crate::option::{FIRST_CONTEXT_ID, truncate};
 use crate::{ProtocolError, Request};
 use bytes::{Buf, BufMut};
 use std::fmt;
@@ -14,6 +14,8 @@ const CHUNK_BLOCK_STATUS: u16 = 5;
 const CHUNK_ERROR: u16 = 0x8001;
 const STATE_HOLE: u32 = 1 << 0;
 const STATE_ZERO: u32 = 1 << 1;
+const STATE_DIRTY: u32 = 1 << 0;
+const CHUNK_HEADER_BYTES: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Errno(pub u32);
@@ -37,16 +39,32 @@ impl fmt::Display for Errno {
 pub enum ReplyStyle {
     Simple,
     Structured,
-    /// Structured, and the client may ask for the block status of `base:allocation`.
-    WithAllocation,
+    /// Structured, and the client has chosen a metadata context.
+    WithBlockStatus,
 }
 
 /// A part of the answer to a request for block status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
     pub length: u32,
+    pub state: ExtentState,
+}
+
+/// The first two are for allocation, and the others for a dirty bitmap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExtentState {
+    Data,
     /// It reads as zeros.
-    pub is_hole: bool,
+    Hole,
+    Clean,
+    Dirty,
+}
+
+impl Extent {
+    /// How many fit, if one context's part of a reply may take so much.
+    pub fn most_in(bytes: usize) -> usize {
+        (bytes - CHUNK_HEADER_BYTES - 4) / 8
+    }
 }
 
 impl ReplyStyle {
@@ -59,10 +77,10 @@ impl ReplyStyle {
     pub fn data_header(self, request: &Request, out: &mut impl BufMut) {
         match self {
             ReplyStyle::Simple => self.done(request.cookie, out),
-            ReplyStyle::Structured | ReplyStyle::WithAllocation if request.length == 0 => {
+            ReplyStyle::Structured | ReplyStyle::WithBlockStatus if request.length == 0 => {
                 chunk_header(LAST_CHUNK, CHUNK_NONE, request.cookie, 0, out)
             }
-            ReplyStyle::Structured | ReplyStyle::WithAllocation => {
+            ReplyStyle::Structured | ReplyStyle::WithBlockStatus => {
                 chunk_header(LAST_CHUNK, CHUNK_DATA, request.cookie, 8 + request.length, out);
                 out.put_u64(request.offset);
             }
@@ -74,7 +92,7 @@ impl ReplyStyle {
     pub fn provisional_data_header(self, request: &Request, out: &mut impl BufMut) {
         match self {
             ReplyStyle::Simple => self.done(request.cookie, out),
-            ReplyStyle::Structured | ReplyStyle::WithAllocation => {
+            ReplyStyle::Structured | ReplyStyle::WithBlockStatus => {
                 chunk_header(0, CHUNK_DATA, request.cookie, 8 + request.length, out);
                 out.put_u64(request.offset);
             }
@@ -88,13 +106,20 @@ impl ReplyStyle {
         }
     }
 
-    /// Success of a request for block status. There must be an extent, and none may be empty.
-    pub fn extents(self, cookie: u64, extents: &[Extent], out: &mut impl BufMut) {
-        chunk_header(LAST_CHUNK, CHUNK_BLOCK_STATUS, cookie, 4 + 8 * extents.len() as u32, out);
-        out.put_u32(ALLOCATION_ID);
-        for extent in extents {
-            out.put_u32(extent.length);
-            out.put_u32(if extent.is_hole { STATE_HOLE | STATE_ZERO } else { 0 });
+    /// Success of a request for block status. Each context that was chosen must have an extent, and none may be empty.
+    pub fn extents(self, cookie: u64, by_context: &[Vec<Extent>], out: &mut impl BufMut) {
+        for (index, extents) in by_context.iter().enumerate() {
+            let flags = if index + 1 == by_context.len() { LAST_CHUNK } else { 0 };
+            chunk_header(flags, CHUNK_BLOCK_STATUS, cookie, 4 + 8 * extents.len() as u32, out);
+            out.put_u32(FIRST_CONTEXT_ID + index as u32);
+            for extent in extents {
+                out.put_u32(extent.length);
+                out.put_u32(match extent.state {
+                    ExtentState::Data | ExtentState::Clean => 0,
+                    ExtentState::Hole => STATE_HOLE | STATE_ZERO,
+                    ExtentState::Dirty => STATE_DIRTY,
+                });
+            }
         }
     }
 
@@ -102,7 +127,7 @@ impl ReplyStyle {
     pub fn error(self, cookie: u64, errno: Errno, message: &str, out: &mut impl BufMut) {
         match self {
             ReplyStyle::Simple => SimpleReply { cookie, error: Some(errno) }.encode(out),
-            ReplyStyle::Structured | ReplyStyle::WithAllocation => {
+            ReplyStyle::Structured | ReplyStyle::WithBlockStatus => {
                 let message = truncate(message);
                 chunk_header(LAST_CHUNK, CHUNK_ERROR, cookie, 6 + message.len() as u32, out);
                 out.put_u32(errno.0);

@@ -31,7 +31,7 @@ pub async fn delete_unneeded(io: &impl Io, epoch: Epoch, counted: &View) -> Resu
     let listed = files.list().await?;
     let mut needed =
         if planted!(SnapshotNotNeeded) { Default::default() } else { counted.snapshots_files(files).await? };
-    needed.extend(counted.own_files());
+    needed.files.extend(counted.own_files());
 
     let is_own = counted.position().epoch == epoch;
     let settled_below = if is_own { counted.0.settled_below } else { 0 };

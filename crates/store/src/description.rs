@@ -1,7 +1,7 @@
 //! What a disk is, apart from its blocks.
 
 use crate::error::{Error, Result};
-use crate::position::Position;
+use crate::snapshot::Snapshot;
 use blockpool_block::{BLOCK_BYTES, BlockRange, Image, Volume};
 use serde::{Deserialize, Serialize};
 
@@ -27,20 +27,11 @@ pub struct Home {
     pub adopted: BlockRange,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Snapshot {
-    pub name: String,
-    /// By the caller's clock.
-    pub unix_seconds: u64,
-    /// Open this to read the snapshot.
-    pub position: Position,
-}
-
-/// A change of the description (S12, D12).
+/// A change of the description (S12, D12). One that names an existing snapshot may use its pinned name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// Refused if the name is taken.
-    Snapshot { name: String, unix_seconds: u64 },
+    /// Refused if a snapshot with another `id` has the name. With the same it changes nothing, so it may be repeated.
+    Snapshot { name: String, id: u64, unix_seconds: u64 },
     /// Also succeeds if there is none of that name.
     DeleteSnapshot { name: String },
     /// Takes the snapshot's blocks, size and origin. All snapshots stay.
@@ -62,8 +53,14 @@ impl Description {
         self.size_bytes.div_ceil(BLOCK_BYTES as u64)
     }
 
+    /// By its name or its pinned name.
     pub fn snapshot(&self, name: &str) -> Option<&Snapshot> {
-        self.snapshots.iter().find(|snapshot| snapshot.name == name)
+        self.snapshots.iter().find(|snapshot| snapshot.is_named(name))
+    }
+
+    /// Those that the disk and its snapshots rest on. One may come several times.
+    pub fn images(&self) -> impl Iterator<Item = &Image> {
+        self.origin.iter().chain(self.snapshots.iter().flat_map(|snapshot| &snapshot.origin))
     }
 
     pub(crate) fn check_new(&self) -> Result<()> {
@@ -91,9 +88,13 @@ impl Description {
             Change::Snapshot { name, .. } if !(1..=NAME_BYTES).contains(&name.len()) => {
                 Error::refused(format!("a snapshot's name must have 1 to {NAME_BYTES} bytes"))
             }
-            Change::Snapshot { name, .. } if self.snapshot(name).is_some() => {
-                Error::refused(format!("the disk already has a snapshot {name:?}"))
-            }
+            Change::Snapshot { name, id, .. } => match self.snapshot(name) {
+                Some(other) if other.id != *id => Error::refused(format!("the disk already has a snapshot {name:?}")),
+                None if self.snapshots.len() >= Snapshot::MOST => {
+                    Error::refused(format!("a disk may have {} snapshots; delete one first", Snapshot::MOST))
+                }
+                _ => Ok(()),
+            },
             Change::Revert { name } if self.snapshot(name).is_none() => {
                 Error::refused(format!("the disk has no snapshot {name:?}"))
             }

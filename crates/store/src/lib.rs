@@ -21,6 +21,7 @@ macro_rules! planted {
 
 mod batch;
 mod blocks;
+mod changes;
 mod check;
 mod checkpoint;
 mod codec;
@@ -46,16 +47,18 @@ mod rescue;
 mod salvage;
 mod segments;
 mod settings;
+mod snapshot;
 pub mod testing;
 mod upkeep;
 mod view;
 mod writer;
 
+pub use changes::changes;
 pub use check::{Report, check, is_tail_sound};
 pub use codec::Codec;
 pub use cut::Cut;
 pub use delete::{delete_unneeded, record};
-pub use description::{Change, Description, Home, Snapshot};
+pub use description::{Change, Description, Home};
 pub use end::{End, find_end, find_rescue, latest_epoch};
 pub use error::{Error, Result};
 pub use export::{Export, Piece};
@@ -66,6 +69,7 @@ pub use position::{Epoch, Position};
 pub use rescue::rescue;
 pub use salvage::Salvage;
 pub use settings::Settings;
+pub use snapshot::Snapshot;
 pub use upkeep::{Chore, Job, Prepared, confirm};
 pub use view::View;
 pub use writer::{Writer, create};

@@ -3,8 +3,8 @@
 use crate::batch::Batch;
 use crate::blocks;
 use crate::checkpoint::{Checkpoint, Logged};
-use crate::description::{Description, Snapshot};
-use crate::error::{Error, Result};
+use crate::description::Description;
+use crate::error::{Error, Result, unless_damaged};
 use crate::extent::{Content, Extent, overlap};
 use crate::file::{File, FileId};
 use crate::files::{Files, side_by_side};
@@ -12,7 +12,8 @@ use crate::header::{Body, Rescued};
 use crate::io::{Io, Purpose};
 use crate::map::{Map, PageCache, Source};
 use crate::position::Position;
-use blockpool_block::{Block, BlockAddr, BlockRange, DiskId, Folder, Set, Volume};
+use crate::snapshot::{Pinned, Snapshot};
+use blockpool_block::{Block, BlockAddr, BlockRange, DiskId, Folder, Volume};
 use std::fmt;
 use std::sync::Arc;
 
@@ -208,10 +209,13 @@ impl View {
     }
 
     /// The files that its snapshots need (S12).
-    pub(crate) async fn snapshots_files(&self, files: Files<'_, impl Io>) -> Result<Set<File>> {
-        let mut needed = Set::default();
+    pub(crate) async fn snapshots_files(&self, files: Files<'_, impl Io>) -> Result<Pinned> {
+        let mut needed = Pinned::default();
         for snapshot in &self.description().snapshots {
-            needed.extend(self.open_snapshot(files, snapshot).await?.own_files());
+            match unless_damaged(self.open_snapshot(files, snapshot).await)? {
+                Some(view) => needed.files.extend(view.own_files()),
+                None => needed.lost.push(snapshot.clone()),
+            }
         }
         Ok(needed)
     }

@@ -3,7 +3,7 @@
 use crate::batch::{self, Draft};
 use crate::checkpoint::{Checkpoint, Segment, merge_from};
 use crate::cut::{Contents, Cut};
-use crate::description::{Change, Description, Snapshot};
+use crate::description::{Change, Description};
 use crate::error::{Error, Result};
 use crate::file::Kind;
 use crate::files::Files;
@@ -15,6 +15,7 @@ use crate::named::Named;
 use crate::output::Output;
 use crate::position::{Epoch, Position};
 use crate::settings::Settings;
+use crate::snapshot::Snapshot;
 use crate::upkeep::{Chore, Job, Prepared, Ticket, is_cleaning_due, merge};
 use crate::view::{State, View};
 use blockpool_block::{DiskId, Folder, Set};
@@ -117,16 +118,26 @@ impl Writer {
     pub async fn change(&mut self, io: &impl Io, change: &Change, sequence: u64) -> Result<View> {
         self.prepare_change(io, change).await?;
         let mut checkpoint = match change {
-            Change::Snapshot { name, unix_seconds } => {
+            Change::Snapshot { name, id, unix_seconds } => {
                 let position = self.checkpoint(io).await?.position();
                 let mut checkpoint = self.last_checkpoint();
-                let snapshot = Snapshot { name: name.clone(), unix_seconds: *unix_seconds, position };
-                checkpoint.description.snapshots.push(snapshot);
+                let description = &mut checkpoint.description;
+                if description.snapshot(name).is_none() {
+                    description.snapshots.push(Snapshot {
+                        name: name.clone(),
+                        id: *id,
+                        unix_seconds: *unix_seconds,
+                        position,
+                        size_bytes: description.size_bytes,
+                        origin: description.origin.clone(),
+                        files_below: self.files_below(position),
+                    });
+                }
                 checkpoint
             }
             Change::DeleteSnapshot { name } => {
                 let mut checkpoint = self.with_tail(io, self.last_checkpoint(), self.frozen_layers()).await?;
-                checkpoint.description.snapshots.retain(|snapshot| snapshot.name != *name);
+                checkpoint.description.snapshots.retain(|snapshot| !snapshot.is_named(name));
                 // Its segments now count against the bound.
                 checkpoint.may_have_freed_anything();
                 checkpoint
@@ -235,6 +246,12 @@ impl Writer {
     fn end_job(&mut self) {
         self.job = Weak::new();
         Arc::make_mut(&mut self.view.0).settled_below = self.log.numbers.next();
+    }
+
+    /// For the last checkpoint, which is at this position: no file of that epoch that it needs has so high a number.
+    fn files_below(&self, position: Position) -> u32 {
+        let own = self.view.0.checkpoint.files().filter(|file| file.epoch == position.epoch);
+        own.map(|file| file.number).fold(position.segment, u32::max).saturating_add(1)
     }
 
     fn last_checkpoint(&self) -> Checkpoint {

@@ -88,8 +88,9 @@ impl Clients {
         }
         let id = ConnectionId(self.tokens.next().expect("tokens never run out"));
         let socket = Socket::new(stream, &self.poller, id.0)?;
-        let Negotiated { export: opened, info, style } = client;
-        let connection = Connection::new(&opened, Transmission::new(id, info, style, opened.access), socket);
+        let Negotiated { export: opened, info, style, contexts } = client;
+        let transmission = Transmission::new(id, info, style, opened.aspects(&contexts), opened.access);
+        let connection = Connection::new(&opened, transmission, socket);
         self.by_token.extend(opened.access.token().map(|token| (token, id)));
         if let (Export::Disk(export), Access::Incoming(token)) = (&opened.export, opened.access) {
             self.incoming.insert(id, (export.disk, token));

@@ -34,12 +34,20 @@ impl Bench {
     fn connect_with(&mut self, disk: u64, access: Access, via: Transport) -> UnixStream {
         let (guest, ours) = UnixStream::pair().unwrap();
         ours.set_nonblocking(true).unwrap();
-        let export = disk::Export { disk: DiskId(disk), head: first_head(), token: access.token() };
+        let export = disk::Export { disk: DiskId(disk), head: first_head(), token: access.token(), snapshot: None };
         let (export, volumes) = (Export::Disk(Box::new(export)), Vec::new());
-        let export =
-            Opened { name: "vm".into(), export, volumes, access, via, home_lock: None, _opening: Default::default() };
+        let export = Opened {
+            name: "vm".into(),
+            export,
+            volumes,
+            access,
+            via,
+            snapshots: Vec::new(),
+            home_lock: None,
+            _opening: Default::default(),
+        };
         let info = ExportInfo { size_bytes: DISK_BYTES, read_only: false, multi_conn: true };
-        let client = Negotiated { export, info, style: ReplyStyle::Simple };
+        let client = Negotiated { export, info, style: ReplyStyle::Simple, contexts: Vec::new() };
         self.clients.add(ours.into(), client, &mut self.buffers).unwrap();
         assert!(matches!(self.inputs()[..], [Input::Connect { .. }]));
         guest

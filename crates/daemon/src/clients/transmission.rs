@@ -11,7 +11,7 @@ use super::overhead::Overhead;
 use crate::access::Access;
 use crate::metrics::RequestStats;
 use blockpool_block::{BLOCK_BYTES, Time};
-use blockpool_disk::{self as disk, ConnectionId, Reply, RequestId};
+use blockpool_disk::{self as disk, Aspect, ConnectionId, Reply, RequestId};
 use blockpool_host::Input;
 use blockpool_nbd::{Command, Errno, ExportInfo, ProtocolError, ReplyStyle, Request};
 use slab::Slab;
@@ -107,6 +107,8 @@ pub struct Transmission {
     pub id: ConnectionId,
     info: ExportInfo,
     style: ReplyStyle,
+    /// What a request for block status asks about.
+    aspects: Box<[Aspect]>,
     step: Step,
     access: Access,
     /// What its client has asked to read, in all.
@@ -127,11 +129,18 @@ pub struct Transmission {
 type Progress = Result<Step, (Step, Pause)>;
 
 impl Transmission {
-    pub fn new(id: ConnectionId, info: ExportInfo, style: ReplyStyle, access: Access) -> Transmission {
+    pub fn new(
+        id: ConnectionId,
+        info: ExportInfo,
+        style: ReplyStyle,
+        aspects: Box<[Aspect]>,
+        access: Access,
+    ) -> Transmission {
         Transmission {
             id,
             info,
             style,
+            aspects,
             step: Step::Header,
             access,
             read_bytes: 0,
@@ -278,8 +287,8 @@ impl Transmission {
         }
         if let open @ Open { request: Request { command: Command::BlockStatus, .. }, .. } = &mut self.open[piece.open] {
             let mut freed_bytes = piece.cost();
-            if let Reply::Survey(survey) = reply {
-                block_status::push_reply(&open.request, &survey, self.style, &mut self.outbox);
+            if let Some(surveys) = block_status::surveys_in(reply) {
+                block_status::push_reply(&open.request, &self.aspects, &surveys, self.style, &mut self.outbox);
                 freed_bytes -= BLOCK_BYTES;
             } else {
                 open.failure = Some(failure);
@@ -387,7 +396,7 @@ impl Transmission {
                     return wait(Pause::NeedsRoom);
                 }
                 let piece = Piece { offset: 0, length: charge, ..self.open(request, arrived) };
-                self.submit(piece, disk::Request::Survey { offset, length }, shared);
+                self.submit(piece, block_status::request(offset, length, &self.aspects), shared);
                 Ok(Step::Header)
             }
             Command::Write => Ok(Step::Write(self.open(request, arrived))),

@@ -2,6 +2,7 @@
 
 use super::head::Head;
 use blockpool_block::{BLOCK_BYTES, Block, BlockRange, DiskId, Survey, Token};
+use blockpool_store::Position;
 use bytes::Bytes;
 use std::borrow::Cow;
 
@@ -24,6 +25,17 @@ pub struct Export {
     pub head: Head,
     /// None is read-only.
     pub token: Option<Token>,
+    /// The client reads the snapshot at this position, and not the disk. It has no token.
+    pub snapshot: Option<Position>,
+}
+
+/// What a survey of a snapshot is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Aspect {
+    /// As for [`Request::Survey`].
+    Zeros,
+    /// As [`blockpool_store::changes`] gives them, from the snapshot at this position, or one that has been deleted.
+    ChangesFrom(Option<Position>),
 }
 
 /// Offsets and lengths are in bytes, with any alignment. The driver has checked that they are not empty and lie
@@ -38,6 +50,12 @@ pub enum Request {
     Survey {
         offset: u64,
         length: u32,
+    },
+    /// Only for a snapshot.
+    Surveys {
+        offset: u64,
+        length: u32,
+        aspects: Vec<Aspect>,
     },
     /// A write of whole blocks, which may have been hashed on another thread.
     WriteBlocks {
@@ -74,6 +92,8 @@ pub enum Reply {
     Blocks(Vec<Block>),
     /// It begins with the first block that the request touches. It is empty if nothing is known.
     Survey(Survey),
+    /// One such for each aspect.
+    Surveys(Vec<Survey>),
     Written,
     /// A block could not be read, or the disk has been deleted.
     Failed,

@@ -15,6 +15,7 @@ pub(crate) mod reopen;
 pub(crate) mod requests;
 pub(crate) mod rescue;
 mod room;
+pub(crate) mod snapshots;
 pub(crate) mod steward;
 pub(crate) mod stored;
 mod strays;

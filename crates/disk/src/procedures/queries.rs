@@ -102,7 +102,7 @@ async fn while_closed(disk: &Disk, head: &Head, query: &Query) -> Option<Finding
     (look(disk).await.ok()? == *head).then_some(finding)
 }
 
-async fn gather(disk: &Disk, view: &View, gathering: &mut Gathering) {
+pub(crate) async fn gather(disk: &Disk, view: &View, gathering: &mut Gathering) {
     if gathering.range().end > view.description().blocks() {
         return;
     }

@@ -2,12 +2,12 @@
 
 use super::queries::{query, read};
 use super::stored::Gathering;
-use super::writes;
+use super::{snapshots, writes};
 use crate::interface::client::{ConnectionId, Export, Reply, Request, RequestId, blocks_of};
 use crate::interface::head::Switches;
 use crate::interface::message::{Finding, MESSAGE_BLOCKS, Query};
 use crate::runtime::signal::race;
-use crate::state::connection::{Access, Connection, Data, Write};
+use crate::state::connection::{Access, Connection, Data, SnapshotReader, Write};
 use crate::state::disk::{Disk, State};
 use blockpool_block::{BlockRange, Image, Standing};
 use blockpool_store::{Content, Extent};
@@ -18,7 +18,7 @@ pub(crate) struct ImageRead {
     pub range: BlockRange,
 }
 
-pub(crate) fn connect(disk: &Disk, id: ConnectionId, Export { head, token, .. }: Export) {
+pub(crate) fn connect(disk: &Disk, id: ConnectionId, Export { head, token, snapshot, .. }: Export) {
     disk.learn(&head);
     disk.change(|state| {
         let attachments = state.head().expect("a head has just been learnt").attachments;
@@ -38,7 +38,9 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, Export { head, token, .. }:
         }
         let standing = attachment.map_or(Standing::Revoked, |attachment| attachments.standing(attachment.token));
         let access = token.map_or(Access::ReadOnly, |token| Access::Token(token, standing));
-        state.connections.insert(id, Connection { access, writes: Default::default(), tasks: Default::default() });
+        let snapshot = snapshot.map(|position| SnapshotReader { position, views: Default::default() }.into());
+        let (writes, tasks) = Default::default();
+        state.connections.insert(id, Connection { access, writes, tasks, snapshot });
     });
 }
 
@@ -55,7 +57,11 @@ pub(crate) fn disconnect(disk: &Disk, id: ConnectionId) {
 
 pub(crate) fn handle(disk: &Disk, id: RequestId, request: Request) -> Option<ImageRead> {
     let state = &mut *disk.state();
-    let access = state.connections.get(&id.connection)?.access;
+    let &Connection { access, ref snapshot, .. } = state.connections.get(&id.connection)?;
+    if let Some(reader) = snapshot.clone() {
+        spawn(disk, state, id, async move |disk| Some(snapshots::answer(disk, &reader, request).await));
+        return None;
+    }
     let mut is_read_only = access == Access::ReadOnly;
     if planted!(PlainNameWrites) {
         is_read_only = false;
@@ -81,6 +87,10 @@ pub(crate) fn handle(disk: &Disk, id: RequestId, request: Request) -> Option<Ima
                     _ => Reply::Failed,
                 }
             });
+            return None;
+        }
+        Request::Surveys { .. } => {
+            disk.io.reply(id, Reply::Failed);
             return None;
         }
         _ if is_read_only => {

@@ -3,9 +3,12 @@
 use crate::interface::client::blocks_of;
 use crate::runtime::io::Task;
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Map, Standing, Time, Token};
+use blockpool_store::{Position, View};
 use bytes::Bytes;
+use futures::lock::Mutex;
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::rc::Rc;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 
@@ -15,6 +18,13 @@ pub(crate) struct Connection {
     pub writes: VecDeque<Write>,
     /// Its reads and flushes that wait. They end with it.
     pub tasks: Map<u64, Task>,
+    pub snapshot: Option<Rc<SnapshotReader>>,
+}
+
+pub(crate) struct SnapshotReader {
+    pub position: Position,
+    /// Those that have been opened: its own, and those of the snapshots that it is compared with.
+    pub views: Mutex<Vec<View>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

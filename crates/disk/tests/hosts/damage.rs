@@ -83,12 +83,12 @@ fn a_segment_that_is_lost_ten_seconds_after_its_batch_is_not_taken_for_the_end()
 pub fn with_snapshot() -> (Rig, DiskId, Client, Vec<FileName>) {
     let mut rig = Rig::new(3, 64 << 20, 20_000);
     let disk = rig.create();
-    rig.command(0, disk, Command::Alter(Change::Snapshot { name: "then".into(), unix_seconds: 0 })).unwrap();
+    rig.command(0, disk, Command::Alter(Change::Snapshot { name: "then".into(), id: 1, unix_seconds: 0 })).unwrap();
     let files = rig.array.files(Folder::Disk(disk));
     let client = rig.attach(0, disk);
     rig.write(client, 0, 4);
     rig.command(0, disk, Command::Drain).unwrap();
-    rig.command(0, disk, Command::Alter(Change::Snapshot { name: "now".into(), unix_seconds: 0 })).unwrap();
+    rig.command(0, disk, Command::Alter(Change::Snapshot { name: "now".into(), id: 2, unix_seconds: 0 })).unwrap();
     (rig, disk, client, files)
 }
 

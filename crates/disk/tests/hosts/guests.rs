@@ -99,7 +99,7 @@ impl Rig {
     }
 
     fn open(&mut self, Client { host, connection }: Client, disk: DiskId, token: Option<Token>) {
-        let export = Export { disk, head: self.etcd[&disk].head.clone(), token };
+        let export = Export { disk, head: self.etcd[&disk].head.clone(), token, snapshot: None };
         self.give(host, self.now, move |disks| disks.handle_connect(connection, export));
     }
 

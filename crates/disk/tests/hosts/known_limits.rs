@@ -1,11 +1,9 @@
 //! Bugs that are open. Each test says what should happen, and is expected to fail with its own message.
 
 use crate::MIB_BLOCKS;
-use crate::damage::with_snapshot;
 use crate::rig::Rig;
-use blockpool_block::{AttachmentChange, BLOCK_BYTES, Folder};
+use blockpool_block::{AttachmentChange, BLOCK_BYTES};
 use blockpool_disk::{Command, Request};
-use blockpool_store::Change;
 use std::time::Duration;
 
 #[test]
@@ -66,24 +64,6 @@ fn cleaning_frees_space_on_an_array_that_others_have_filled_to_the_last_byte() {
     rig.write(client, 0, 1);
     rig.run_for(Duration::from_secs(60));
     assert!(rig.array.used_bytes() < used, "the cleaner has no room for its checkpoint");
-}
-
-#[test]
-#[should_panic(expected = "a snapshot that can't be opened keeps all files from being deleted")]
-fn a_disk_with_a_lost_snapshot_still_deletes_what_it_has_discarded() {
-    let (mut rig, disk, client, files) = with_snapshot();
-    files.iter().for_each(|file| rig.array.set_file(Folder::Disk(disk), file, None));
-    rig.command(0, disk, Command::Alter(Change::DeleteSnapshot { name: "now".into() })).unwrap();
-    rig.write(client, 0, 8 * MIB_BLOCKS);
-    rig.command(0, disk, Command::Drain).unwrap();
-    rig.command(0, disk, Command::Alter(Change::Reset { origin: None })).unwrap();
-    rig.run_for(Duration::from_secs(60));
-    let used = rig.array.used_bytes();
-
-    rig.command(0, disk, Command::Alter(Change::DeleteSnapshot { name: "then".into() })).unwrap();
-    rig.run_for(Duration::from_secs(60));
-    assert!(rig.array.used_bytes() < 1 << 20);
-    assert!(used < 1 << 20, "a snapshot that can't be opened keeps all files from being deleted");
 }
 
 #[test]

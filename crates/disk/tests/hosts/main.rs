@@ -16,6 +16,7 @@ mod membership;
 mod moves;
 mod rollbacks;
 mod shutdown;
+mod snapshots;
 mod upkeep;
 
 use blockpool_block::AttachmentChange;

@@ -46,9 +46,9 @@ pub(super) async fn serve(mut stream: TcpStream, array: Arc<Array>) -> io::Resul
     stream.set_nodelay(true)?;
     let mut visitor = Visitor { array, session: None, metered: true };
     let outcome = Handshake::greet(&mut stream).await?.negotiate(&mut stream, &mut visitor, Tls::Off).await?;
-    let Outcome::Transmit(Negotiated { export, info, style }) = outcome else { return Ok(()) };
+    let Outcome::Transmit(Negotiated { export, info, style, contexts }) = outcome else { return Ok(()) };
     let negotiated = match export {
-        Export::Volume(export) => Negotiated { export, info, style },
+        Export::Volume(export) => Negotiated { export, info, style, contexts },
         Export::Folders => return folders::serve(stream, visitor.array, visitor.metered, MAX_OPS_IN_FLIGHT).await,
     };
     let (reader, writer) = stream.into_split();

@@ -35,7 +35,8 @@ pub fn plain(blocks: u64) -> Description {
 }
 
 pub fn snapshot(name: &str) -> Change {
-    Change::Snapshot { name: name.into(), unix_seconds: 1_800_000_000 }
+    thread_local!(static TAKEN: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
+    Change::Snapshot { name: name.into(), id: TAKEN.replace(TAKEN.get() + 1), unix_seconds: 1_800_000_000 }
 }
 
 /// The blocks that were written or zeroed.

@@ -31,7 +31,7 @@ fn layered_disk(codec: Codec) -> Disk {
         Disk::new(Description { origin: Some(image), ..layered(40) }, Settings { codec, ..Settings::tiny() });
     let cut = write(&mut disk, (0..8).chain(20..22), 10..15);
     disk.append(&cut).unwrap();
-    disk.change(snapshot("first")).unwrap();
+    disk.change(Change::Snapshot { name: "first".into(), id: 7, unix_seconds: 1_800_000_000 }).unwrap();
     disk.take_over(disk.position());
     let cut = write(&mut disk, [2, 12], 21..22);
     let mark = disk.append(&cut).unwrap().position();

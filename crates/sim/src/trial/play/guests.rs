@@ -50,7 +50,7 @@ impl World {
     pub fn connect(&mut self, guest: usize) -> Option<ConnectionId> {
         let Guest { subject, host, role, ref head, .. } = self.guests[guest];
         let (subject, host) = (&self.subjects[subject], self.nodes[host].id);
-        let export = Export { disk: subject.id, head: head.clone(), token: role.token() };
+        let export = Export { disk: subject.id, head: head.clone(), token: role.token(), snapshot: None };
         self.process(host)?;
         let connection = ConnectionId(self.serial());
         self.trace(|| format!("guest {guest} opens {connection:?}"));
@@ -208,7 +208,9 @@ impl World {
             (Asked::Forbidden, Reply::Written) => {
                 return Verdict::RevokedWrites.because(format!("{role:?} has written"));
             }
-            (Asked::Flush(_), Reply::Revoked) | (Asked::Read { .. }, Reply::Written) | (_, Reply::Survey(_)) => {
+            (Asked::Flush(_), Reply::Revoked)
+            | (Asked::Read { .. }, Reply::Written)
+            | (_, Reply::Survey(_) | Reply::Surveys(_)) => {
                 return Verdict::FalseReport.because(format!("{id:?} has the wrong kind of answer"));
             }
             _ => {}

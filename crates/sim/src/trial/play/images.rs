@@ -54,7 +54,9 @@ impl World {
             }
             Reply::Failed if read.range.clone().any(|addr| image.has_rotted(addr)) => Ok(self.count("rot noticed")),
             Reply::Failed => Verdict::NeededMissing.unless(self.has_array_failed_around(read.asked_at), detail),
-            Reply::Written | Reply::Revoked | Reply::Survey(_) => Verdict::FalseReport.because(detail()),
+            Reply::Written | Reply::Revoked | Reply::Survey(_) | Reply::Surveys(_) => {
+                Verdict::FalseReport.because(detail())
+            }
         }
     }
 

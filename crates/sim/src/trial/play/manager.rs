@@ -206,7 +206,7 @@ impl World {
 
     fn snapshot(&mut self, subject: usize, host: usize) {
         let (name, floor) = (self.serial().to_string(), self.subjects[subject].history.floor(self.now));
-        let change = Change::Snapshot { name: name.clone(), unix_seconds: 0 };
+        let change = Change::Snapshot { name: name.clone(), id: 0, unix_seconds: 0 };
         if self.subjects[subject].snapshots.len() < 3 {
             self.order(subject, host, Command::Alter(change), move |world, _| {
                 world.check_new_snapshot(subject, name, &floor)
