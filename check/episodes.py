@@ -2263,7 +2263,7 @@ def bystanders(rig):
 @episode(MOUNT)
 def truthful_lists(rig):
     """`status` and `disk list` are asked while the array hangs, a peer and an owner are away, and just before a power cut."""
-    rig.up(spare_hosts=1)
+    rig.up(spare_hosts=1, memory_mib=256)  # P45 holds only while the buffers have room, and two writes can fill those of 16 MiB.
     lab = rig.lab
     rig.disk("blank", Shape.whole(8), host="host-0", layout="plain", moves=0, crashes=0, patience=None)
     rig.disk("other", Shape.whole(8), host="host-1", layout="layered", pause=0.2, moves=0, crashes=0, patience=None)
@@ -2279,6 +2279,7 @@ def truthful_lists(rig):
         rig.observe([P.TRUTH], any("doesn't answer" in problem["what"] for problem in status["problems"]), f"the array has hung for 11 s: {status}")
         row = rig.row("blank")
         rig.observe([P.TRUTH], row["oldest_unlogged_seconds"] is None or row["oldest_unlogged_seconds"] > 8, f"nothing was logged for 11 s: {row}")
+        rig.await_guests([P.GOES_ON])
     rig.settle()
     away = [host for host in lab.hosts if host not in rig.holders("blank")[: rig.replicas]]
     with lab.paused(*away):

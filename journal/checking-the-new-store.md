@@ -85,5 +85,5 @@ Seed 3001, on a development build and a machine with a load of 50 to 260. It was
 |---|---|---|
 | `switches` | P22 | A migration's destination repeated a write, and A5 answered it before it was on the volume. Fixed, with a test. The same play then held |
 | `two_programs` | P3 | A drain didn't end. It is the known issue of a plain disk that keeps moving |
-| `truthful_lists`, on the mount with N = 2 | P45 | A plain disk's guest stood still while the array hung. Not traced |
+| `truthful_lists`, on the mount with N = 2 | P45 | A plain disk's guest stood still while the array hung. [Its buffers were full](cached-reads-without-the-array.md) |
 | `trims_all_over` | P36 | A whole read was still going on after 120 s |

@@ -43,6 +43,11 @@ pub trait Io {
         wanted
     }
 
+    /// Whether a guest has lately read any of these blocks of an adopted volume, before they had fingerprints.
+    fn has_read_adopted(&self, _range: &BlockRange) -> bool {
+        false
+    }
+
     /// Runs a few milliseconds of compression. A caller that can't spare its thread passes that to another.
     fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> impl Future<Output = T> {
         async { work() }

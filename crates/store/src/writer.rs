@@ -279,7 +279,7 @@ impl Writer {
             let output = Output::new(self.view.files(io, Purpose::Logging), &self.log.numbers, self.log.settings);
             let mut merged = Map::of_layers(&checkpoint.layers[kept..], &map.cache);
             merged.sources.extend(map.batches().cloned().map(Source::Batches));
-            match output.discard_on_error(merge(&output, &merged, Some(&map.cache)).await).await {
+            match output.discard_on_error(merge(&output, &merged).await).await {
                 // A layer that can't be read stays as it is, and must not keep the disk from logging.
                 Err(Error::Damaged(_) | Error::Array(_)) if kept < checkpoint.layers.len() => kept += 1,
                 result => break result?,

@@ -92,7 +92,10 @@ impl Heartbeats {
         pacer.late_shares.retain(|host, _| shared.accounts.borrow().knows(*host));
         pacer.forget_hung(io.now());
         shared.memory.store.set_log_overhead_bytes(
-            shared.memory.entry_bytes() + shared.memory.job_bytes() + shared.pages.used_bytes(),
+            shared.memory.entry_bytes()
+                + shared.memory.job_bytes()
+                + shared.pages.used_bytes()
+                + shared.adopted.borrow().bytes(),
         );
         shared.touch_throttled();
     }

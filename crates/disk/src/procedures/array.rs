@@ -6,8 +6,8 @@ use crate::runtime::io::Backoff;
 use crate::runtime::signal::Finally;
 use crate::state::disk::Disk;
 use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, FolderError, FolderOp, FolderReply, FolderResult,
-    Payload, SessionId, Time, Volume,
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockRange, FolderError, FolderOp, FolderReply,
+    FolderResult, Payload, SessionId, Time, Volume,
 };
 use blockpool_store::{HomeOp, Position, Purpose, View};
 use futures::channel::oneshot;
@@ -163,6 +163,10 @@ impl blockpool_store::Io for Array<'_> {
 
     fn job_blocks(&self, wanted: usize) -> usize {
         self.grant.replace(wanted)
+    }
+
+    fn has_read_adopted(&self, range: &BlockRange) -> bool {
+        self.disk.adopted.borrow().within(self.disk.state().stay, range).next().is_some()
     }
 
     fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> impl Future<Output = T> {

@@ -153,7 +153,7 @@ fn begin_read(disk: &Disk, state: &mut State, id: RequestId, range: BlockRange) 
         if !gathering.is_whole()
             && let Some(extents) = view.locate_cached(range.clone())
             && let [Extent { range: lacking, content: Content::Unwritten }] =
-                &gathering.fill_from_memory(disk, view, extents)[..]
+                &gathering.fill_from_memory(disk, state.stay, view, extents)[..]
             && gathering.is_empty()
             && *lacking == range
         {

@@ -2,6 +2,7 @@
 
 use super::array::Array;
 use crate::interface::output::Output;
+use crate::state::adopted::Stay;
 use crate::state::disk::Disk;
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fill, Image, Survey};
 use blockpool_store::{Content, Extent, Purpose, View};
@@ -11,14 +12,14 @@ use futures::future::{join, join_all};
 pub(crate) struct Gathering {
     start: BlockAddr,
     blocks: Vec<Option<Block>>,
-    /// Some block is from an adopted volume, and has no fingerprint to show that it is still the view's.
-    pub is_unchecked: bool,
+    /// These were read from an adopted volume, and have no fingerprints to show that they are still the view's.
+    unchecked: Vec<BlockRange>,
 }
 
 impl Gathering {
     /// `blocks` are those that the log has.
     pub fn new(start: BlockAddr, blocks: Vec<Option<Block>>) -> Gathering {
-        Gathering { start, blocks, is_unchecked: false }
+        Gathering { start, blocks, unchecked: Vec::new() }
     }
 
     pub fn range(&self) -> BlockRange {
@@ -33,6 +34,20 @@ impl Gathering {
         self.blocks.iter().all(Option::is_none)
     }
 
+    pub fn is_unchecked(&self) -> bool {
+        !self.unchecked.is_empty()
+    }
+
+    /// Lets the cache serve the unchecked blocks. Call it only once write-back is known to have left them alone.
+    pub fn vouch_for_unchecked(&self, disk: &Disk, stay: Stay) {
+        let adopted = &mut *disk.adopted.borrow_mut();
+        for addr in self.unchecked.iter().cloned().flatten() {
+            if let Some(block) = &self.blocks[(addr - self.start) as usize] {
+                adopted.insert(stay, addr, block.fingerprint());
+            }
+        }
+    }
+
     pub fn finish(self) -> Option<Vec<Block>> {
         if planted!(FailedBlockIsZeros) {
             return Some(self.blocks.into_iter().map(|block| block.unwrap_or(Block::ZERO)).collect());
@@ -44,6 +59,12 @@ impl Gathering {
         range.clone().any(|addr| self.blocks[(addr - self.start) as usize].is_none())
     }
 
+    /// The runs of the range that are still lacking.
+    fn gaps_in(&self, range: &BlockRange) -> Vec<BlockRange> {
+        let lacking = Vec::from_iter(range.clone().filter(|addr| self.lacks_any(&(*addr..addr + 1))));
+        lacking.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[0] + run.len() as u64).collect()
+    }
+
     fn fill(&mut self, found: impl IntoIterator<Item = (BlockAddr, Option<Block>)>) {
         for (addr, block) in found {
             let slot = &mut self.blocks[(addr - self.start) as usize];
@@ -52,13 +73,16 @@ impl Gathering {
     }
 
     /// Takes what this host's memory has, and returns the extents that are still needed.
-    pub fn fill_from_memory(&mut self, disk: &Disk, view: &View, mut extents: Vec<Extent>) -> Vec<Extent> {
+    pub fn fill_from_memory(&mut self, disk: &Disk, stay: Stay, view: &View, mut extents: Vec<Extent>) -> Vec<Extent> {
         let image_end = view.description().origin.as_ref().map_or(0, blocks_of_image);
         extents.retain_mut(|Extent { range, content }| {
-            if let Content::Block { fingerprint, .. } = content
-                && self.lacks_any(range)
-            {
-                self.fill([(range.start, disk.memory.store.get(fingerprint, disk.id().0))]);
+            let cached = |(addr, fingerprint)| (addr, disk.memory.store.get(&fingerprint, disk.id().0));
+            match content {
+                Content::Block { fingerprint, .. } if self.lacks_any(range) => {
+                    self.fill([cached((range.start, *fingerprint))]);
+                }
+                Content::Adopted => self.fill(disk.adopted.borrow().within(stay, range).map(cached)),
+                _ => {}
             }
             let zeros = zeros_in(range, content, image_end);
             range.end = zeros.start;
@@ -74,9 +98,12 @@ impl Gathering {
             return;
         }
         let extents = view.locate(&Array::of(disk), self.range(), Purpose::GuestRead).await;
-        let needed = self.fill_from_memory(disk, view, extents).into_iter();
+        let stay = disk.state().stay;
+        let needed = self.fill_from_memory(disk, stay, view, extents).into_iter();
         let (unwritten, own): (Vec<_>, Vec<_>) = needed.partition(|extent| extent.content == Content::Unwritten);
-        self.is_unchecked |= own.iter().any(|extent| extent.content == Content::Adopted);
+        for extent in own.iter().filter(|extent| extent.content == Content::Adopted) {
+            self.unchecked.extend(self.gaps_in(&extent.range));
+        }
         let images = view.description().origin.iter().flat_map(|image| unwritten.iter().map(move |it| (image, it)));
         let from_image = join_all(images.map(|(image, Extent { range, .. })| async move {
             let read = |tag| Output::ReadImage { tag, disk: disk.id(), image: image.clone(), range: range.clone() };

@@ -1,5 +1,6 @@
 //! All that a host has of one disk, and what a seal or a newer head does to that.
 
+use super::adopted::Stay;
 use super::connection::{Access, Connection};
 use super::mirror::{Mirror, Rescue, Sealed};
 use super::owner::{Owner, completed};
@@ -82,6 +83,8 @@ pub(crate) struct State {
     /// The last one that was used here. It saves opening the same position again.
     pub last_view: Option<View>,
     pub home: HomeAccess,
+    /// It lasts for as long as this host owns each epoch.
+    pub stay: Stay,
 }
 
 /// What a takeover is for.
@@ -282,6 +285,10 @@ impl Disk {
             self.state().sealed.remove(&epoch);
         }
         self.change(|state| {
+            let follows = state.head().is_some_and(|known| known.epoch.number + 1 == head.epoch.number);
+            if !follows || head.owner() != Some(self.io.me) {
+                state.stay = Stay(self.io.serial());
+            }
             (state.head, state.used_at, state.troubles.takeover) = (Some(head.clone()), self.io.now(), None);
             (state.troubles.look, state.troubles.folder) = (None, None);
             state.settle_doubts(self, head);

@@ -1,5 +1,6 @@
 //! What all of a host's disks share.
 
+use super::adopted::AdoptedBlocks;
 use super::lease::Accounts;
 use super::link::Link;
 use crate::interface::config::Config;
@@ -9,7 +10,7 @@ use crate::policy::pacer::{LONGEST_WRITE_BYTES, Pacer};
 use crate::policy::peers::Peers;
 use crate::runtime::io::Io;
 use crate::runtime::signal::{Finally, Signal};
-use blockpool_block::{DiskId, IdleLatency, Incarnation, SessionId, Store, Time};
+use blockpool_block::{BLOCK_BYTES, DiskId, IdleLatency, Incarnation, SessionId, Store, Time};
 use blockpool_store::PageCache;
 use futures::lock::Mutex;
 use std::cell::{Cell, RefCell, RefMut};
@@ -21,6 +22,7 @@ pub(crate) struct Shared {
     pub io: Io,
     pub memory: Memory,
     pub pages: PageCache,
+    pub adopted: RefCell<AdoptedBlocks>,
     pub admission: RefCell<Admission>,
     pub pacer: RefCell<Pacer>,
     pub peers: RefCell<Peers>,
@@ -84,6 +86,7 @@ impl Shared {
         Shared {
             io: Io::new(config.me, now, config.seed),
             pages: PageCache::new(memory.map_bytes),
+            adopted: AdoptedBlocks::new(memory.store.capacity_bytes() / BLOCK_BYTES).into(),
             memory,
             admission: RefCell::default(),
             pacer: Pacer::new(IdleLatency::new(now, config.time_of_day), config.log_interval).into(),

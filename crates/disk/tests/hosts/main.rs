@@ -5,6 +5,7 @@ mod guests;
 mod rig;
 
 mod attachments;
+mod cached_reads;
 mod damage;
 mod failing_array;
 mod fences;

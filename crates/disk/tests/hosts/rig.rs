@@ -3,8 +3,8 @@
 use crate::faults::{Call, Faults};
 use crate::guests::Guests;
 use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, Cell, CellMembers, DiskId, HostId, Incarnation, Member, Random, SessionId, Store,
-    Time, Volume, VolumeId,
+    ArrayError, ArrayOp, ArrayReply, Cell, CellMembers, DiskId, HostId, Incarnation, Member, Random, Role, SessionId,
+    Store, Time, Volume, VolumeId,
 };
 use blockpool_disk::{
     Command, CommandError, Config, DiskStatus, Disks, EtcdOp, EtcdReply, Head, Outcome, Output, Stats, Tenure, Witness,
@@ -36,6 +36,9 @@ pub struct Rig {
     pub fenced: Vec<usize>,
     /// The hosts that have ended in good order.
     pub left: Vec<usize>,
+    /// Whether hosts keep clean blocks, as their pools would.
+    pub keeps_blocks: bool,
+    stores: Vec<Store>,
     run: u32,
     op_time: Duration,
     array_busy_until: Time,
@@ -65,7 +68,8 @@ impl Rig {
     }
 
     pub fn start_hosts(hosts: &[usize], replicas: usize, run: u32) -> Rig {
-        let start = |(host, memory_bytes): (usize, &usize)| {
+        let stores: Vec<Store> = hosts.iter().copied().map(Store::new).collect();
+        let start = |(host, store): (usize, &Store)| {
             let config = Config {
                 me: Incarnation { run, ..incarnation(host) },
                 replicas,
@@ -74,11 +78,13 @@ impl Rig {
                 time_of_day: Duration::ZERO,
                 store: Settings { codec: Codec::Raw, ..Settings::default() },
             };
-            Some(Disks::new(config, Store::new(*memory_bytes), Time::default()))
+            Some(Disks::new(config, store.clone(), Time::default()))
         };
         let mut rig = Rig {
             now: Time::default(),
-            hosts: hosts.iter().enumerate().map(start).collect(),
+            hosts: stores.iter().enumerate().map(start).collect(),
+            keeps_blocks: false,
+            stores,
             array: MemoryArray::new(),
             array_latency: Duration::from_millis(5),
             faults: Faults::default(),
@@ -213,6 +219,9 @@ impl Rig {
                 self.hosts[host] = None;
                 self.sessions.retain(|_, holder| *holder != host);
                 self.left.push(host);
+            }
+            Output::Keep(blocks) if self.keeps_blocks => {
+                blocks.iter().for_each(|block| _ = self.stores[host].insert(block, Role::Cached));
             }
             Output::Keep(_) | Output::Overwritten(_) | Output::CancelRead { .. } | Output::CancelImageRead { .. } => {}
             Output::ReadImage { .. } | Output::SurveyImage { .. } => unreachable!("these disks are no clones"),

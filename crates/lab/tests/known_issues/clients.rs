@@ -40,7 +40,7 @@ scripts! {
     abandoned_reads_stop_flushes, [Fuse], Fixed;
     abandoned_reads_stop_cached_reads, [Fuse], Fixed;
     abandoned_reads_stop_image_reads, [Fuse], Fixed;
-    adopted_block_is_not_cached, [Fuse], Open("that was just read: hung");
+    adopted_block_is_not_cached, [Fuse], Fixed;
     goodbye_loses_its_writes, [], Fixed;
     goodbye_beside_a_writer, [Namespaces], Fixed;
     dead_tcp_destination_on_one_host, [], Fixed;

@@ -1,7 +1,7 @@
 //! Writing a layer, from the leaves up, with one page of each height in memory.
 
-use super::cache::PageCache;
 use super::leaf::{LeafBuilder, append};
+use super::lookup::Map;
 use super::page::{Child, Layer, Page};
 use crate::error::Result;
 use crate::extent::{Content, Extent};
@@ -17,8 +17,8 @@ const LENGTH_BYTES: usize = 3;
 
 pub(crate) struct LayerBuilder<'a, I> {
     output: &'a Output<'a, I>,
-    /// Gets the new pages, if they are likely to be read soon.
-    cache: Option<&'a PageCache>,
+    /// A new page is cached if this map's entries for its addresses are, so that cached blocks can still be found.
+    former: Option<&'a Map>,
     file: Option<NewFile<'a, I>>,
     /// Held back, since the next extent may be more of the same zeros.
     last: Option<Extent>,
@@ -36,9 +36,9 @@ struct Orphans {
 }
 
 impl<'a, I: Io> LayerBuilder<'a, I> {
-    pub fn new(output: &'a Output<'a, I>, cache: Option<&'a PageCache>) -> Self {
+    pub fn new(output: &'a Output<'a, I>, former: Option<&'a Map>) -> Self {
         let leaf = LeafBuilder::default();
-        LayerBuilder { output, cache, file: None, last: None, leaf, orphans: Vec::new(), entries: 0, is_at_home: true }
+        LayerBuilder { output, former, file: None, last: None, leaf, orphans: Vec::new(), entries: 0, is_at_home: true }
     }
 
     /// In the order of their addresses.
@@ -122,8 +122,10 @@ impl<'a, I: Io> LayerBuilder<'a, I> {
         let child =
             Child { runs: page.runs(), offset: file.length(), bytes: length, digest: blake3::hash(&bytes).into() };
         file.append(vec![Payload::Bytes(bytes.into())]).await?;
-        if let Some(cache) = self.cache {
-            cache.insert(child.digest, Arc::new(page));
+        if let Some(former) = self.former
+            && (former.has_in_memory(&page.span()) || self.output.files.io.has_read_adopted(&page.span()))
+        {
+            former.cache.insert(child.digest, Arc::new(page));
         }
         Ok(child)
     }

@@ -53,6 +53,11 @@ impl PageCache {
         Some(held.page.clone())
     }
 
+    /// Like `get`, and does not count as a use.
+    pub(super) fn peek(&self, digest: &Digest) -> Option<Arc<Page>> {
+        self.pages().held.get(digest).map(|held| held.page.clone())
+    }
+
     pub(super) fn insert(&self, digest: Digest, page: Arc<Page>) {
         let bytes = page.memory_bytes() + OVERHEAD_BYTES;
         let pages = &mut *self.pages();

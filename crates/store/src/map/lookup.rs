@@ -73,6 +73,23 @@ impl Map {
         self.locate(files, start..end).await
     }
 
+    /// Whether some entry within the range is in memory.
+    pub fn has_in_memory(&self, range: &BlockRange) -> bool {
+        fn below(child: &Child, range: &BlockRange, cache: &PageCache) -> bool {
+            !overlapping(child.runs.ranges(), range, Clone::clone).is_empty()
+                && cache.peek(&child.digest).is_some_and(|page| match &*page {
+                    Page::Leaf(_) => true,
+                    Page::Branch(children) => {
+                        overlapping(children, range, |it| it.runs.span()).iter().any(|it| below(it, range, cache))
+                    }
+                })
+        }
+        self.sources.iter().any(|source| match source {
+            Source::Layer(layer) => below(&layer.root, range, &self.cache),
+            Source::Batches(extents) => !overlapping(extents, range, |it| it.range.clone()).is_empty(),
+        })
+    }
+
     pub fn scan(&self, range: BlockRange) -> Scan<'_> {
         Scan { sources: &self.sources, rest: range, hand: Hand::new(&self.cache) }
     }

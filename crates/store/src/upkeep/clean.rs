@@ -135,7 +135,7 @@ async fn evacuate<I: Io>(output: &Output<'_, I>, view: &View, map: &Map, victims
     let Some(born) = victims.iter().map(|victim| victim.born).max() else { return Ok(Edit::on_top(view, None)) };
     let victims: Set<FileId> = victims.iter().map(|victim| victim.file).collect();
     let mut dropped = victims.clone();
-    let (mut segments, mut layer) = (SegmentBuilder::new(output, born), LayerBuilder::new(output, None));
+    let (mut segments, mut layer) = (SegmentBuilder::new(output, born), LayerBuilder::new(output, Some(map)));
     let (mut scan, mut moving, mut has_more) = (map.scan(0..BlockAddr::MAX), Vec::<Extent>::new(), true);
     while has_more || !moving.is_empty() {
         let at_once = output.files.io.job_blocks(output.settings.job_blocks as usize);

@@ -4,7 +4,7 @@ use crate::checkpoint::{Checkpoint, Segment};
 use crate::error::Result;
 use crate::file::FileId;
 use crate::io::Io;
-use crate::map::{Layer, LayerBuilder, Map, PageCache};
+use crate::map::{Layer, LayerBuilder, Map};
 use crate::output::Output;
 use crate::view::View;
 use blockpool_block::{BlockAddr, Set};
@@ -65,12 +65,8 @@ pub(super) fn closed_segments(view: &View) -> impl Iterator<Item = &Segment> {
 }
 
 /// Writes one layer that says what this map does.
-pub(crate) async fn merge<I: Io>(
-    output: &Output<'_, I>,
-    map: &Map,
-    cache: Option<&PageCache>,
-) -> Result<Option<Layer>> {
-    let (mut scan, mut layer) = (map.scan(0..BlockAddr::MAX), LayerBuilder::new(output, cache));
+pub(crate) async fn merge<I: Io>(output: &Output<'_, I>, map: &Map) -> Result<Option<Layer>> {
+    let (mut scan, mut layer) = (map.scan(0..BlockAddr::MAX), LayerBuilder::new(output, Some(map)));
     while let Some(extents) = scan.next_written(output.files).await? {
         layer.extend(extents).await?;
     }

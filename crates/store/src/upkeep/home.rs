@@ -48,7 +48,7 @@ pub(super) async fn write_back<I: Io>(
 
     let entries = layers[replaced.clone()].iter().map(|layer| layer.entries).sum();
     let only = segments_that_fit(output, view, &map, entries).await?;
-    let (mut scan, mut layer) = (map.scan(0..BlockAddr::MAX), LayerBuilder::new(output, None));
+    let (mut scan, mut layer) = (map.scan(0..BlockAddr::MAX), LayerBuilder::new(output, Some(&map)));
     let mut pass = Pass {
         files,
         volume,
@@ -260,7 +260,7 @@ pub(super) async fn fingerprint<I: Io>(output: &Output<'_, I>, view: &View, home
     let (files, at_once) = (output.files, u64::from(output.settings.job_blocks));
     let end = home.adopted.end.min(home.adopted.start.saturating_add(GROUPS_TO_FINGERPRINT * at_once));
     let map = Map::of_layers(&view.0.checkpoint.layers, &view.0.map.cache);
-    let (mut scan, mut layer) = (map.scan(home.adopted.start..end), LayerBuilder::new(output, None));
+    let (mut scan, mut layer) = (map.scan(home.adopted.start..end), LayerBuilder::new(output, Some(&map)));
     while let Some(extents) = scan.next(files).await {
         if extents.iter().any(|extent| extent.content == Content::Unreadable) {
             return Err(scan.failure());

@@ -129,7 +129,7 @@ async fn merge_layers<I: Io>(output: &Output<'_, I>, view: &View) -> Result<Edit
     let checkpoint = &view.0.checkpoint;
     let replaced = oldest_to_merge(checkpoint).expect("the merge was due")..checkpoint.layers.len();
     let map = Map::of_layers(&checkpoint.layers[replaced.clone()], &view.0.map.cache);
-    Ok(Edit { replaced, layer: merge(output, &map, None).await?.map(Arc::new), ..Edit::default() })
+    Ok(Edit { replaced, layer: merge(output, &map).await?.map(Arc::new), ..Edit::default() })
 }
 
 impl Prepared {
