@@ -314,6 +314,7 @@ fn status_warns_against_powering_off_a_silent_member_with_the_only_copy() {
 fn a_reopen_says_that_the_volume_waits_for_a_fence_and_may_be_run_again() {
     let cluster = cluster_with_disk(Backend::Files, false);
     let (_guest, content) = flush_durably(&cluster);
+    wait_until("host-0 may write the volume", || cluster.head("vm").is_some_and(|head| head.home_writer.is_some()));
     cluster.kill_all_hosts().unwrap();
     (1..4).for_each(|host| cluster.restart(Node::Host(host)).unwrap());
     cluster.wait_for_state("vm", "waiting");

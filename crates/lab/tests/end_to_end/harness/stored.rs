@@ -16,6 +16,12 @@ impl Cluster {
         self.disk_folder(disk).unwrap()
     }
 
+    /// On files. A listing may miss a head that is being renamed.
+    pub fn head(&self, disk: &str) -> Option<blockpool_disk::Head> {
+        let mut names = fs::read_dir(self.folder(disk).join("head")).unwrap().map(|entry| entry.unwrap().file_name());
+        names.find_map(|name| blockpool_block::HeadName::from(name.to_str()?).try_into().ok())
+    }
+
     /// The files in a disk's folder whose names end like this, such as `.log`. The oldest is first.
     #[track_caller]
     pub fn files_of(&self, disk: &str, ending: &str) -> Vec<PathBuf> {
