@@ -13,7 +13,7 @@
 //! | 9 | the last writer: present, token |
 //! | 4 | the number of the epoch that last changed the attachments |
 //! | 9 | the home writer: present, session |
-//! | 1 | flags: 1 durable flush, 2 write-through, 4 needs upkeep |
+//! | 1 | flags: 1 durable flush, 2 write-through, 4 needs upkeep, 8 undoes strays |
 //! | 4 | the start of the BLAKE3 hash of the epoch's number and all the above |
 
 use base64::Engine;
@@ -46,6 +46,8 @@ pub struct Head {
     pub switches: Switches,
     /// It is closed, and may have write-back, cleaning or fingerprinting to do (D6). This is only a hint.
     pub needs_upkeep: bool,
+    /// Its log may still hold what takes given-up writes off the home volume, so a reopen must make that again (D4).
+    pub undoes_strays: bool,
 }
 
 /// What an answer to a write or a flush says. With both off, a write is answered once it is committed, and a flush at
@@ -82,7 +84,7 @@ impl Head {
 
     /// That of a new disk.
     pub fn first(epoch: Epoch, base: Position) -> Head {
-        let (attachments, home_writer, switches, needs_upkeep) = Default::default();
+        let (attachments, home_writer, switches, needs_upkeep, undoes_strays) = Default::default();
         Head {
             epoch,
             tenure: Tenure::Closed,
@@ -92,6 +94,7 @@ impl Head {
             home_writer,
             switches,
             needs_upkeep,
+            undoes_strays,
         }
     }
 
@@ -131,7 +134,8 @@ impl Head {
         bytes.put_u32(self.attachments_since);
         put_optional(&mut bytes, self.home_writer.map(|session| session.0));
         let Switches { durable_flush, write_through } = self.switches;
-        bytes.put_u8(u8::from(durable_flush) | u8::from(write_through) << 1 | u8::from(self.needs_upkeep) << 2);
+        let flags = [durable_flush, write_through, self.needs_upkeep, self.undoes_strays];
+        bytes.put_u8(flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag)));
         let check = blake3::hash(&bytes);
         bytes.put_slice(&check.as_bytes()[..CHECK_BYTES]);
         let name = format!("{PREFIX}{:010}-{}", self.epoch.number, URL_SAFE_NO_PAD.encode(&bytes[size_of::<u32>()..]));
@@ -164,6 +168,7 @@ impl Head {
             home_writer: get_optional(bytes).map(SessionId),
             switches: Switches { durable_flush: bytes[0] & 1 != 0, write_through: bytes[0] & 2 != 0 },
             needs_upkeep: bytes[0] & 4 != 0,
+            undoes_strays: bytes[0] & 8 != 0,
         })
     }
 }
@@ -225,6 +230,7 @@ mod tests {
             home_writer: Some(SessionId(0)),
             switches: Switches { durable_flush: false, write_through: true },
             needs_upkeep: true,
+            undoes_strays: false,
         }
     }
 
@@ -240,9 +246,12 @@ mod tests {
     fn every_kind_of_head_comes_back_from_its_name() {
         let first = Head::first(Epoch { number: u32::MAX, nonce: 0 }, fullest().base);
         let alone = Tenure::Open { owner: Incarnation { host: HostId(0), run: 0 }, peers: Vec::new() };
-        for head in
-            [fullest(), Head { tenure: Tenure::Deleted, ..fullest() }, Head { tenure: alone, ..fullest() }, first]
-        {
+        for head in [
+            fullest(),
+            Head { tenure: Tenure::Deleted, ..fullest() },
+            Head { tenure: alone, undoes_strays: true, ..fullest() },
+            first,
+        ] {
             assert_eq!(Head::try_from(head.name()), Ok(head));
         }
     }

@@ -2,8 +2,8 @@
 
 use super::array::{Array, Patient};
 use super::inherit::{Inheritance, inherit};
-use super::strays;
 use super::witness::{read_entry, read_head};
+use super::{home, strays};
 use crate::interface::command::{CommandError, Prospect, Trouble};
 use crate::interface::head::{Head, Tenure};
 use crate::state::disk::Disk;
@@ -64,8 +64,11 @@ async fn examine(
 /// Takes the place of step 1. A log that can still be had is better than the folder, and so is tried first.
 pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Result<Inheritance, CommandError> {
     let array = Array::of(disk);
-    match inherit(disk, accepted.witnessed.as_ref().unwrap_or(&accepted.head)).await {
-        Ok(log) if accepted.witnessed.is_none() && accepted.lost.is_none() && log.source.is_some() => {
+    let newest = accepted.witnessed.as_ref().unwrap_or(&accepted.head);
+    // Only what has counted is written back (S13), and a mere loss of the holders takes none of that.
+    let loses_counted = accepted.witnessed.is_some() || accepted.lost.is_some();
+    match inherit(disk, newest).await {
+        Ok(log) if !loses_counted && log.source.is_some() => {
             match View::open(&array, &disk.pages, disk.id(), log.mark).await {
                 Ok(_) => return Ok(log),
                 Err(Error::Damaged(_)) => {}
@@ -76,6 +79,11 @@ pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Res
         // No holder has answered, and a rescue file has a bad sector.
         Err(Trouble::Array(_)) if accepted.is_salvaged => {}
         Err(trouble) => return Err(trouble.into()),
+    }
+    // A given-up write must not land on the home volume after that has been compared.
+    let may_land = loses_counted && !disk.state().is_home_quiet(disk, newest.home_writer);
+    if let Some(session) = newest.home_writer.filter(|_| may_land) {
+        home::fence(disk, session).await?;
     }
     // The holder that has died may have just given a lease.
     disk.io.sleep(2 * LEASE_GIVEN).await;
@@ -89,9 +97,8 @@ pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Res
     if planted!(ReopenTakesBase) {
         return Ok(Inheritance::of(prospect.head.base));
     }
-    // Only what has counted is written back (S13), and a mere loss of the holders takes none of that.
     let mut log = Inheritance::of(prospect.position);
-    if prospect.witnessed.is_some() || prospect.lost.is_some() {
+    if loses_counted || newest.undoes_strays {
         let view = View::open(&Salvage(&Patient(array)), &disk.pages, disk.id(), log.mark).await?;
         log.pieces = strays::overwriting_log(disk, &view).await?;
     }

@@ -190,6 +190,8 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
         attachments_since: if keeps_attachments { head.attachments_since } else { number },
         home_writer: home_writer(disk, &disk.state(), newest, log, is_at_work),
         needs_upkeep: plan.needs_upkeep && tenure == Tenure::Closed,
+        // Only a reopen makes a log that no holder has had.
+        undoes_strays: !log.pieces.is_empty() && (head.undoes_strays || log.source.is_none()),
         switches: plan.switches,
         tenure,
     })

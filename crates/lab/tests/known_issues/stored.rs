@@ -26,5 +26,6 @@ scripts! {
     bad_block_stops_export, [], Open("block 0 of the home volume");
     bad_volume_block_advises_reopen, [], Open("was misled: 1");
     plain_clone_cannot_be_reopened, [], Open("memory to undo");
-    power_cut_keeps_given_up_writes, [], Open("not the disk.s: [1-9]");
+    power_cut_keeps_given_up_writes, [], Fixed;
+    given_up_write_lands_late, [], Fixed;
 }
