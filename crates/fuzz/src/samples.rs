@@ -76,7 +76,7 @@ pub fn manifest() -> Vec<Vec<u8>> {
     let volume = |name: &str| Volume::new(name, VolumeId(1), 1 << 30);
     let image = Image { id: ImageId(2), volume: volume("base.1"), index: Some(Fingerprint([7; 32])) };
     let (origin, home) = (Some(image.clone()), Some(volume("vm.1")));
-    let disk = DiskRecord { id: DiskId(1), name: "vm.1".into(), size_bytes: 1 << 30, origin, home };
+    let disk = DiskRecord::new(DiskId(1), "vm.1".into(), 1 << 30, origin, home);
     let first_line = |manifest: Manifest| manifest.encode().into_iter().take_while(|byte| *byte != b'\n').collect();
     [Manifest::Image(image), Manifest::Disk(disk)].map(first_line).into()
 }

@@ -10,6 +10,8 @@ const FIRST: ManifestName = ManifestName { volume: VolumeId(1), number: 0 };
 fn manifest(volume: &Volume, is_indexed: bool) -> Manifest {
     let index = is_indexed.then_some(Fingerprint::ZERO);
     Manifest::Disk(DiskRecord {
+        next_origin: None,
+        holds: Vec::new(),
         id: DiskId(volume.id.0),
         name: volume.name.clone(),
         size_bytes: volume.size_bytes,

@@ -465,6 +465,37 @@ pub enum DiskCommand {
         #[arg(long)]
         force: bool,
     },
+    /// Discard all that layered disks have written, and take them back to their image or on to another
+    ///
+    /// The disks keep their names, switches and snapshots, and never shrink. One that is attached is refused, and the
+    /// others are still reset. With --to, an attached disk that has auto-reset gets the image once its VM has shut down.
+    /// After an interruption, run the same command again.
+    Reset {
+        /// The disks' names
+        #[arg(value_name = "NAME", required_unless_present = "clones_of")]
+        names: Vec<String>,
+        /// Every layered clone of this image
+        #[arg(long, value_name = "IMAGE", conflicts_with = "names")]
+        clones_of: Option<String>,
+        /// The image that they are to be clones of from now on
+        #[arg(long, value_name = "IMAGE")]
+        to: Option<String>,
+        /// Reset an attached disk too, unless a host has a client of it. Its attachments end
+        // Saves a detach for each VM that has died with its host. Off, since a VM on a silent host may still use the
+        // disk. Use it when those VMs are known to have ended (journal/resetting-disks.md).
+        #[arg(long)]
+        force: bool,
+    },
+    /// Have libvirt's hook reset layered clones whenever their VMs have shut down
+    ///
+    /// A reboot of the guest, a migration and a save keep the disk. It can be switched while the disks are in use.
+    AutoReset {
+        /// The disks' names
+        #[arg(value_name = "NAME", required = true)]
+        names: Vec<String>,
+        /// The new setting
+        switch: Switch,
+    },
     /// Drain a disk, forget it, and leave a raw volume that holds all of it; refused while it is attached
     ///
     /// A plain disk's volume is read through and checked first. A layered disk is copied into a new volume, which takes

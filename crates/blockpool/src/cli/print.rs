@@ -98,6 +98,8 @@ fn disk_cells(row: &DiskRow) -> [String; 12] {
         row.needs_upkeep.then(|| "upkeep pending".to_owned()),
         row.write_through.then(|| "write-through".to_owned()),
         row.durable_flush.then(|| "durable flush".to_owned()),
+        row.auto_reset.then(|| "auto-reset".to_owned()),
+        row.next_image.as_ref().map(|image| format!("next reset goes to {image}")),
         row.trouble.clone().filter(|_| row.waits_for.is_empty() && row.unfenced.is_empty()),
         row.short_of_copies.then(|| "short of copies".to_owned()),
         (!row.unconfirmed.is_empty()).then(|| format!("not confirmed by {}", row.unconfirmed.join(", "))),

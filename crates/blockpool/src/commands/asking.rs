@@ -136,7 +136,7 @@ impl Errand<'_> {
                     let lasted = self.answered.note(&trouble);
                     self.bear(trouble, lasted).await?;
                 }
-                Setback::Unanswered(why) if matches!(self.command, Command::Create(_) | Command::Alter(_)) => {
+                Setback::Unanswered(why) if matches!(self.command, Command::Create(_)) => {
                     bail!(
                         "it is not known whether the command on disk {name} has worked: {why}; see `blockpool status`"
                     )
@@ -287,7 +287,7 @@ fn verb(command: &Command) -> &'static str {
         Command::LookUp | Command::Survey => "look at",
         Command::Create(_) => "create",
         Command::ChangeAttachments { .. } => "change the attachments of",
-        Command::Switch { .. } | Command::Alter(_) => "change",
+        Command::Switch { .. } | Command::Alter { .. } => "change",
         Command::Drain => "drain",
         Command::Tidy => "open",
         Command::Delete => "delete",

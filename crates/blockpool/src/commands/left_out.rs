@@ -4,14 +4,14 @@
 //! can be brought back, so no command may take from under it what it rests on (R33).
 
 use super::Operator;
-use super::folders::{Storage, open_closed, page_cache};
+use super::folders::{Storage, open_at_end, open_closed};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::manifests::{self, Manifest, ManifestName, Newest, Unreadable};
 use blockpool_array::{DISKS_FOLDER, identity_link};
 use blockpool_block::{BLOCK_BYTES, DiskId, Folder, FolderOp, FolderReply, Image, Volume, VolumeId};
 use blockpool_disk::{Head, Tenure};
 use blockpool_pool::index;
-use blockpool_store::{Description, Purpose, find_end};
+use blockpool_store::{Description, Purpose};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::fs::File;
@@ -131,9 +131,7 @@ impl Operator {
     /// As its folder alone gives it (S10). None if it has no folder.
     async fn description_of(&self, left_out: &LeftOut) -> Result<Option<Description>> {
         let Some(head) = &left_out.head else { return Ok(None) };
-        let (storage, cache) = (Storage::of(&self.array), page_cache());
-        let end = find_end(&storage, &cache, left_out.disk(), head.epoch, head.base, None).await?;
-        Ok(Some(end.view.description().clone()))
+        Ok(Some(open_at_end(&self.array, left_out.disk(), head).await?.description().clone()))
     }
 
     pub(super) async fn ensure_is_no_clone(&self, left_out: &LeftOut, image: &Image) -> Result<()> {
@@ -143,13 +141,16 @@ impl Operator {
                  mend the array, or remove that folder if it is not wanted"
             )
         };
-        let origin = match left_out.content() {
-            Some(Ok(Manifest::Disk(disk))) => disk.origin.clone(),
+        let images = match left_out.content() {
             Some(Err(why @ (Unreadable::NotUpgraded(_) | Unreadable::UnknownFormat(_)))) => bail!("{left_out} {why}"),
-            _ => self.description_of(left_out).await.with_context(unreadable)?.and_then(|it| it.origin),
+            Some(Ok(Manifest::Disk(disk))) if left_out.head.is_none() => Vec::from_iter(disk.origin.clone()),
+            _ => {
+                let description = self.description_of(left_out).await.with_context(unreadable)?;
+                description.iter().flat_map(Description::images).cloned().collect()
+            }
         };
         ensure!(
-            origin.is_none_or(|origin| origin.volume.id != image.volume.id),
+            images.iter().all(|its| its.volume.id != image.volume.id),
             "{left_out} on the array is a clone of {} that this cluster doesn't know; bring it back with `blockpool disk \
              restore`, or remove it if it is not wanted",
             image.volume

@@ -33,7 +33,9 @@ impl Operator {
 
     async fn mend_manifest(&self, disk: &DiskRecord, listed: Option<ManifestName>) -> Result<()> {
         let found = manifests::read(&self.array, Vec::from_iter(listed)).await?.pop();
-        let is_sound = |it: Newest| Some(it.name) == listed && it.content == Ok(Manifest::Disk(disk.clone()));
+        let is_sound = |it: Newest| {
+            Some(it.name) == listed && matches!(it.content, Ok(Manifest::Disk(it)) if describes(&it, disk))
+        };
         if found.is_some_and(is_sound) {
             return Ok(());
         }
@@ -45,6 +47,14 @@ impl Operator {
         }
         Ok(())
     }
+}
+
+/// A manifest need not follow a reset, a revert or a growth, since the folder has those (D15).
+fn describes(manifest: &DiskRecord, disk: &DiskRecord) -> bool {
+    let origins = manifest.origin.as_ref().zip(disk.origin.as_ref());
+    let home = |disk: &DiskRecord| disk.home.as_ref().map(|home| (home.id, home.name.clone()));
+    (&manifest.name, home(manifest)) == (&disk.name, home(disk))
+        && origins.is_none_or(|(then, now)| then.id != now.id || then == now)
 }
 
 /// A damaged manifest is superseded like any other, since etcd has all that it said.

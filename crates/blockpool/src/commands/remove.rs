@@ -2,7 +2,7 @@
 
 use super::claims::{Settled, busy};
 use super::delete::volume_is_kept;
-use super::{Operator, Overlays, notice};
+use super::{Operator, Overlays, notice, some_of};
 use anyhow::{Result, bail, ensure};
 use blockpool_block::Image;
 use blockpool_cluster::etcd::{Claim, Fate, Name, Named};
@@ -55,8 +55,15 @@ impl Operator {
     }
 
     async fn ensure_unneeded(&self, image: &Image, overlays: Overlays) -> Result<()> {
+        let holders = self.holders_of(image).await?;
         let (name, clones) = (&image.volume.name, self.etcd.count_clones(image.id).await?);
         ensure!(clones == 0, "image {name} is in use by {clones} clones; delete or release them first");
+        ensure!(
+            holders.is_empty(),
+            "image {name} is needed by a snapshot or an unfinished reset of {}; delete that snapshot, or run `blockpool \
+             disk reset` on that disk with another image",
+            some_of(&holders)
+        );
         self.ensure_no_clients(name).await?;
         let left_out = self.left_out().await?;
         for left_out in &left_out {

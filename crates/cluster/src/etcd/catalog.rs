@@ -246,6 +246,18 @@ impl Etcd {
         self.set_name(&claimed.name, Named::Disk(record), vec![claimed.is_held()], vec![forget]).await
     }
 
+    /// Whether the name still stood for `old` and the image `added` was still published, or it stands for `new` already.
+    pub async fn replace_disk(&self, old: &Name, new: DiskRecord, added: Option<&Image>) -> Result<bool, EtcdError> {
+        let Named::Disk(before) = &old.named else { return Ok(false) };
+        let key_of = |disk: &DiskRecord| disk.origin.as_ref().map(|image| keys::clone(image.id, disk.identity()));
+        let recount = match (key_of(before), key_of(&new)) {
+            (from, to) if from == to => Vec::new(),
+            (from, to) => from.map(|it| delete(&it)).into_iter().chain(to.map(|it| put(&it, Vec::new()))).collect(),
+        };
+        let when = [old.is_unchanged()].into_iter().chain(added.map(is_published)).collect();
+        self.set_name(&old.name, Named::Disk(new), when, recount).await
+    }
+
     pub async fn still_holds(&self, claimed: &Claimed) -> Result<bool, EtcdError> {
         Ok(self.txn(vec![claimed.is_held()], vec![], vec![]).await?.held)
     }

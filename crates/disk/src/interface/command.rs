@@ -25,9 +25,10 @@ pub enum Command {
     /// Does a closed disk's upkeep, and leaves it closed throughout (D6). An open disk whose owner is gone is taken
     /// over. Gives `Done`.
     Tidy,
-    /// Gives `Done` once the change counts (S12, D12). A reset or revert first removes all attachments. Repeating one
-    /// is a new command, which removes those that were made since.
-    Alter(Change),
+    /// Gives `Done` once the change counts (S12, D12). A reset or revert first removes all attachments. It fails if `seen`
+    /// is not the [`Head::attachments_since`], so a late one never takes the disk from a VM that has started since.
+    /// Other changes ignore `seen`.
+    Alter { change: Change, seen: u32 },
     /// Refused while the disk is attached (D11). Gives `Done` once the folder is gone. A home volume stays.
     Delete,
     /// Gives `Prospect`: what a reopen would leave (D4).

@@ -13,7 +13,7 @@
 //! | 9 | the last writer: present, token |
 //! | 4 | the number of the epoch that last changed the attachments |
 //! | 9 | the home writer: present, session |
-//! | 1 | flags: 1 durable flush, 2 write-through, 4 needs upkeep, 8 undoes strays |
+//! | 1 | flags: 1 durable flush, 2 write-through, 4 needs upkeep, 8 undoes strays, 16 auto-reset |
 //! | 4 | the start of the BLAKE3 hash of the epoch's number and all the above |
 
 use base64::Engine;
@@ -62,6 +62,9 @@ pub struct Switches {
     /// acknowledged write. It is off because each write then costs what such a flush does, or more. Turn it on while a
     /// backup reads the home volume (journal/switches-in-the-head.md).
     pub write_through: bool,
+    /// Whoever manages the disk's VM resets the disk once that has shut down. Hosts only keep this mark. It is off because
+    /// it discards what the guest has written. Turn it on for a desktop that keeps nothing (journal/resetting-disks.md).
+    pub auto_reset: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -120,6 +123,13 @@ impl Head {
         self.epoch != epoch && self.epoch.number >= epoch.number
     }
 
+    /// Whether its epoch may be one that has removed all attachments for a reset or a revert (D12).
+    pub fn is_just_cleared(&self) -> bool {
+        self.owner().is_some()
+            && self.attachments_since == self.epoch.number
+            && self.attachments == Attachments::default()
+    }
+
     pub fn name(&self) -> HeadName {
         assert!(self.peers().len() <= MAX_REPLICAS);
         let mut bytes = self.epoch.number.to_be_bytes().to_vec();
@@ -133,8 +143,8 @@ impl Head {
         put_optional(&mut bytes, self.attachments.last_writer.map(|token| token.0));
         bytes.put_u32(self.attachments_since);
         put_optional(&mut bytes, self.home_writer.map(|session| session.0));
-        let Switches { durable_flush, write_through } = self.switches;
-        let flags = [durable_flush, write_through, self.needs_upkeep, self.undoes_strays];
+        let Switches { durable_flush, write_through, auto_reset } = self.switches;
+        let flags = [durable_flush, write_through, self.needs_upkeep, self.undoes_strays, auto_reset];
         bytes.put_u8(flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag)));
         let check = blake3::hash(&bytes);
         bytes.put_slice(&check.as_bytes()[..CHECK_BYTES]);
@@ -166,7 +176,11 @@ impl Head {
             attachments: Attachments { current, incoming, last_writer: get_optional(bytes).map(Token) },
             attachments_since: bytes.get_u32(),
             home_writer: get_optional(bytes).map(SessionId),
-            switches: Switches { durable_flush: bytes[0] & 1 != 0, write_through: bytes[0] & 2 != 0 },
+            switches: Switches {
+                durable_flush: bytes[0] & 1 != 0,
+                write_through: bytes[0] & 2 != 0,
+                auto_reset: bytes[0] & 16 != 0,
+            },
             needs_upkeep: bytes[0] & 4 != 0,
             undoes_strays: bytes[0] & 8 != 0,
         })
@@ -228,7 +242,7 @@ mod tests {
             attachments: Attachments { current: Some(current), incoming: Some(incoming), last_writer: Some(Token(1)) },
             attachments_since: 11,
             home_writer: Some(SessionId(0)),
-            switches: Switches { durable_flush: false, write_through: true },
+            switches: Switches { durable_flush: false, write_through: true, auto_reset: false },
             needs_upkeep: true,
             undoes_strays: false,
         }

@@ -47,7 +47,7 @@ pub(crate) async fn run(disk: &Disk, command: Command) -> Result<Outcome> {
             head if head.tenure == Tenure::Closed => tidy::run(disk, head).await,
             _ => own(disk).await,
         },
-        Command::Alter(change) => alter(disk, change).await,
+        Command::Alter { change, seen } => alter(disk, change, seen).await,
         Command::Delete => delete(disk).await,
         Command::Reopen(accepted) => order(disk, Aim::Reopen(accepted)).await,
     };
@@ -174,10 +174,11 @@ async fn confirm_files(disk: &Disk, head: &Head, position: Position) -> Result<(
 }
 
 /// A reset or revert is written only in the epoch that has removed the attachments (D12).
-async fn alter(disk: &Disk, change: Change) -> Result<Head> {
+async fn alter(disk: &Disk, change: Change, seen: u32) -> Result<Head> {
     let _waiting = disk.wait_for_array(false);
     check_change(disk, &change).await?;
-    let mut head = if replaces_content(&change) { insist(disk, Aim::Clear).await? } else { own(disk).await? };
+    let _replacing = replaces_content(&change).then(|| disk.expect_replacement());
+    let mut head = if replaces_content(&change) { insist(disk, Aim::Clear { seen }).await? } else { own(disk).await? };
     loop {
         let result = alter_in(disk, head.epoch, change.clone()).await;
         if planted!(ResetTriedAgain) && result == Err(Trouble::Contended.into()) {

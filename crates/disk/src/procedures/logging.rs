@@ -70,6 +70,9 @@ fn next_step(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Step)> 
     if can_alter {
         return Some((at_once, Step::Alter));
     }
+    if state.replacers > 0 && owner.alterations.is_empty() && owner.head.is_just_cleared() {
+        return None;
+    }
     let is_pressed = owner.hurried > newest.through
         || owner.log.cuts() > 1
         || disk.is_lingering.get()

@@ -120,8 +120,9 @@ fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandErro
         }
         Aim::Tidy { after, .. } if *after == head.epoch && head.tenure == Tenure::Closed => Wanted::Closed,
         Aim::Tidy { .. } => return Err(Trouble::Contended.into()),
-        Aim::Clear if planted!(ResetKeepsAttachments) => Wanted::Open,
-        Aim::Clear => {
+        Aim::Clear { seen } if *seen != head.attachments_since => return Err(CommandError::Overtaken),
+        Aim::Clear { .. } if planted!(ResetKeepsAttachments) => Wanted::Open,
+        Aim::Clear { .. } => {
             attachments = Attachments::default();
             Wanted::Open
         }
@@ -181,7 +182,7 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
         Wanted::Closed if log.pieces.is_empty() => Tenure::Closed,
         Wanted::Closed | Wanted::Open => Tenure::Open { owner: disk.io.me, peers: choose_peers(disk, head, log)? },
     };
-    let keeps_attachments = plan.attachments == head.attachments && !matches!(aim, Aim::Reopen(_) | Aim::Clear);
+    let keeps_attachments = plan.attachments == head.attachments && !matches!(aim, Aim::Reopen(_) | Aim::Clear { .. });
     let is_at_work = matches!(tenure, Tenure::Open { .. }) || matches!(aim, Aim::Tidy { is_done: false, .. });
     Ok(Head {
         epoch: Epoch { number, nonce: disk.io.random() },

@@ -63,6 +63,8 @@ pub(crate) struct State {
     /// How many wait for something to be durable, and how many of those also for its write-back.
     pub waiters: usize,
     pub home_waiters: usize,
+    /// How many resets and reverts this host is carrying out.
+    pub replacers: usize,
     /// The number of the last epoch that this host has owned, and when that began.
     pub last_owned: Option<(u32, Time)>,
 
@@ -107,7 +109,9 @@ pub(crate) enum Aim {
         seen: u32,
     },
     /// This host owns it, and it has no attachments (D12).
-    Clear,
+    Clear {
+        seen: u32,
+    },
     /// It stays closed, and goes on from a position with the same content, if it still has this epoch.
     Tidy {
         after: Epoch,
@@ -195,6 +199,12 @@ impl Disk {
         };
         count(Add::add);
         Finally(move || count(Sub::sub))
+    }
+
+    /// Until the result is dropped, an epoch that has removed the attachments doesn't log the writes that it inherits.
+    pub fn expect_replacement(&self) -> impl Sized {
+        self.state().replacers += 1;
+        Finally(move || self.change(|state| state.replacers -= 1))
     }
 
     /// The one through which this host writes the disk's home volume.

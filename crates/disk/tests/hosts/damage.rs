@@ -83,17 +83,27 @@ fn a_segment_that_is_lost_ten_seconds_after_its_batch_is_not_taken_for_the_end()
 pub fn with_snapshot() -> (Rig, DiskId, Client, Vec<FileName>) {
     let mut rig = Rig::new(3, 64 << 20, 20_000);
     let disk = rig.create();
-    rig.command(0, disk, Command::Alter(Change::Snapshot { name: "then".into(), id: 1, unix_seconds: 0 })).unwrap();
+    rig.command(
+        0,
+        disk,
+        Command::Alter { change: Change::Snapshot { name: "then".into(), id: 1, unix_seconds: 0 }, seen: 0 },
+    )
+    .unwrap();
     let files = rig.array.files(Folder::Disk(disk));
     let client = rig.attach(0, disk);
     rig.write(client, 0, 4);
     rig.command(0, disk, Command::Drain).unwrap();
-    rig.command(0, disk, Command::Alter(Change::Snapshot { name: "now".into(), id: 2, unix_seconds: 0 })).unwrap();
+    rig.command(
+        0,
+        disk,
+        Command::Alter { change: Change::Snapshot { name: "now".into(), id: 2, unix_seconds: 0 }, seen: 0 },
+    )
+    .unwrap();
     (rig, disk, client, files)
 }
 
-fn revert() -> Command {
-    Command::Alter(Change::Revert { name: "then".into() })
+fn revert(rig: &Rig, disk: DiskId) -> Command {
+    Command::Alter { change: Change::Revert { name: "then".into() }, seen: rig.head(disk).attachments_since }
 }
 
 #[test]
@@ -107,7 +117,9 @@ fn a_revert_to_a_snapshot_that_cant_be_opened_fails_and_changes_nothing() {
             }
         }
         let head = rig.head(disk);
-        let Err(CommandError::Invalid(why)) = rig.command(0, disk, revert()) else { panic!("it was not refused") };
+        let Err(CommandError::Invalid(why)) = rig.command(0, disk, revert(&rig, disk)) else {
+            panic!("it was not refused")
+        };
         assert!(why.starts_with("the snapshot \"then\" can't be opened: "), "{why}");
         assert_eq!(rig.head(disk), head);
         rig.write(client, 4, 4);
@@ -119,7 +131,7 @@ fn a_revert_to_a_snapshot_that_cant_be_opened_fails_and_changes_nothing() {
 #[test]
 fn a_revert_whose_snapshot_is_lost_meanwhile_ends_and_leaves_the_content() {
     let (mut rig, disk, _, files) = with_snapshot();
-    let tag = rig.begin(0, disk, revert());
+    let tag = rig.begin(0, disk, revert(&rig, disk));
     rig.run_until(|rig| rig.head(disk).attachments.is_empty().then_some(()));
     files.iter().for_each(|file| rig.array.set_file(Folder::Disk(disk), file, None));
     assert!(matches!(rig.finish(tag), Err(CommandError::Waits(Trouble::Damaged(_)))));
@@ -161,7 +173,7 @@ fn what_a_flush_has_confirmed_is_not_lost_without_a_word() {
     for (durable_flush, moves) in [(false, false), (true, false), (true, true)] {
         let mut rig = Rig::of(3);
         let disk = rig.create();
-        let switches = blockpool_disk::Switches { durable_flush, write_through: !durable_flush };
+        let switches = blockpool_disk::Switches { durable_flush, write_through: !durable_flush, auto_reset: false };
         rig.command(0, disk, Command::Switch { switches, seen: 1 }).unwrap();
         let (mut client, before) = (rig.attach(0, disk), last_segment(&rig, disk));
         rig.write(client, 0, 4);

@@ -150,7 +150,7 @@ impl Rig {
     }
 
     pub fn switch_write_through(&mut self, disk: DiskId, write_through: bool) {
-        let (switches, seen) = (Switches { write_through, durable_flush: false }, self.head(disk).epoch.number);
+        let (switches, seen) = (Switches { write_through, ..Switches::default() }, self.head(disk).epoch.number);
         self.command(0, disk, Command::Switch { switches, seen }).unwrap();
     }
 

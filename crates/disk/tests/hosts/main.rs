@@ -2,6 +2,7 @@
 
 mod faults;
 mod guests;
+mod resets;
 mod rig;
 
 mod attachments;

@@ -9,7 +9,7 @@ use blockpool_store::{Change, Snapshot};
 use std::time::Duration;
 
 fn alter(rig: &mut Rig, disk: DiskId, change: Change) -> Result<Outcome, CommandError> {
-    rig.command(0, disk, Command::Alter(change))
+    rig.command(0, disk, Command::Alter { change, seen: rig.head(disk).attachments_since })
 }
 
 fn snapshots(rig: &mut Rig, disk: DiskId) -> Vec<Snapshot> {

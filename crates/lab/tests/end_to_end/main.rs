@@ -47,6 +47,7 @@ mod recovery;
 mod releasing;
 mod reopening;
 mod repeating;
+mod resetting;
 mod security;
 mod starting;
 mod status;

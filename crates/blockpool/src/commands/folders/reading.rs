@@ -34,6 +34,14 @@ pub async fn open_closed(array: &Array, disk: DiskId, head: &Head) -> Result<Vie
     Ok(View::open(&Storage::of(array), &page_cache(), disk, head.base).await?)
 }
 
+/// The disk as its folder alone gives it (S10), whoever holds it.
+pub async fn open_at_end(array: &Array, disk: DiskId, head: &Head) -> Result<View> {
+    if let Ok(view) = open_closed(array, disk, head).await {
+        return Ok(view);
+    }
+    Ok(store::find_end(&Storage::of(array), &page_cache(), disk, head.epoch, head.base, None).await?.view)
+}
+
 /// Fails unless a plain disk's home volume holds all of the disk (D13).
 pub async fn compare_home(array: &Array, view: &View) -> Result<()> {
     let Some(home) = view.description().home.as_ref().filter(|_| view.is_written_back()) else {

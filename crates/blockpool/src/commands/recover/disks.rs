@@ -1,11 +1,12 @@
 //! What the disks' heads say once the old daemons have left. Nothing here changes a disk.
 
 use super::daemons::Roll;
-use crate::commands::folders::open_closed;
+use crate::commands::folders::{open_at_end, open_closed};
 use crate::commands::heads::Glance;
+use crate::commands::records::follow_folder;
 use crate::commands::some_of;
 use blockpool_array::Array;
-use blockpool_block::{DiskId, DiskRecord};
+use blockpool_block::{DiskId, DiskRecord, Hold, Image};
 use blockpool_disk::{Head, Tenure, Trouble};
 use futures::{StreamExt, stream};
 use std::time::Duration;
@@ -22,6 +23,8 @@ struct Disk {
     record: DiskRecord,
     head: Option<Head>,
     state: State,
+    /// Its folder is there and can't be read, so its record is only that of its manifest.
+    is_undescribed: bool,
 }
 
 #[derive(PartialEq)]
@@ -46,8 +49,13 @@ impl Disks {
         Disks(stream::iter(looks).buffered(DISKS_AT_ONCE).collect().await)
     }
 
-    pub fn records(&self) -> Vec<DiskRecord> {
-        self.for_etcd().map(|disk| disk.record.clone()).collect()
+    /// A layered disk that can't be read may have been reset to any of these images (D15).
+    pub fn records(&self, images: &[Image]) -> Vec<DiskRecord> {
+        let record = |disk: &Disk| match disk.is_undescribed && disk.record.home.is_none() {
+            true => DiskRecord { holds: images.iter().map(|it| Hold::Folder(it.id)).collect(), ..disk.record.clone() },
+            false => disk.record.clone(),
+        };
+        self.for_etcd().map(record).collect()
     }
 
     pub fn heads(&self) -> Vec<(DiskId, Head)> {
@@ -108,7 +116,16 @@ async fn look(array: &Array, record: DiskRecord, roll: &Roll, folder_is_current:
         Ok(head) if head.holders().any(|holder| roll.is_leaving(holder)) => State::Awaited,
         Ok(_) => State::Orphaned,
     };
-    Disk { record, head: head.ok(), state }
+    // A manifest doesn't follow resets, reverts and growths (D15).
+    let described = match &head {
+        Ok(Head { tenure: Tenure::Deleted, .. }) | Err(Trouble::NoFolder) => Some(record.clone()),
+        Ok(head) => {
+            let view = timeout(OPEN_WITHIN, open_at_end(array, record.id, head)).await.ok().and_then(Result::ok);
+            view.map(|view| follow_folder(record.clone(), view.description()))
+        }
+        Err(_) => None,
+    };
+    Disk { is_undescribed: described.is_none(), record: described.unwrap_or(record), head: head.ok(), state }
 }
 
 async fn may_overwrite_newer(array: &Array, disk: DiskId, head: &Result<Head, Trouble>, roll: &Roll) -> bool {

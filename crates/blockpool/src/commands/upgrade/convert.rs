@@ -198,7 +198,7 @@ fn move_aside(folder: &Path, disk: &OldDisk) -> io::Result<()> {
 async fn describe(array: &Array, disk: &OldDisk) -> Result<DiskRecord> {
     let Description { size_bytes, origin, home, .. } = new_description(disk);
     let (name, home) = (disk.volume.name.clone(), home.map(|home| home.volume));
-    let record = DiskRecord { id: disk.id(), name, size_bytes, origin, home };
+    let record = DiskRecord::new(disk.id(), name, size_bytes, origin, home);
     let manifest = Manifest::Disk(record.clone());
     if manifests::newest(array, record.identity()).await?.is_none_or(|it| it.content.as_ref() != Ok(&manifest)) {
         let name = next_name(array, record.identity()).await?;

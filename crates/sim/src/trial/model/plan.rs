@@ -89,7 +89,7 @@ impl Scene {
 }
 
 pub(crate) fn draw_switches(dice: &mut Dice) -> Switches {
-    Switches { durable_flush: dice.percent(50), write_through: dice.percent(20) }
+    Switches { durable_flush: dice.percent(50), write_through: dice.percent(20), auto_reset: false }
 }
 
 impl Plan {

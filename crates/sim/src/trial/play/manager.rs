@@ -208,7 +208,7 @@ impl World {
         let (name, floor) = (self.serial().to_string(), self.subjects[subject].history.floor(self.now));
         let change = Change::Snapshot { name: name.clone(), id: 0, unix_seconds: 0 };
         if self.subjects[subject].snapshots.len() < 3 {
-            self.order(subject, host, Command::Alter(change), move |world, _| {
+            self.order(subject, host, Command::Alter { change, seen: 0 }, move |world, _| {
                 world.check_new_snapshot(subject, name, &floor)
             });
         }
@@ -220,7 +220,9 @@ impl World {
             Some((name, _)) => Change::DeleteSnapshot { name },
             None => Change::Grow { size_bytes },
         };
-        self.order(subject, host, Command::Alter(change), |world, _| Ok(world.count("snapshot deleted or disk grown")));
+        self.order(subject, host, Command::Alter { change, seen: 0 }, |world, _| {
+            Ok(world.count("snapshot deleted or disk grown"))
+        });
     }
 
     fn replace_content(&mut self, subject: usize, host: usize) {
@@ -230,7 +232,8 @@ impl World {
             None => (Change::Reset { origin: Some(image()) }, Kind::Clone.first_values()),
         };
         let earlier: Vec<Token> = self.subjects[subject].tokens.keys().copied().collect();
-        let tag = self.order(subject, host, Command::Alter(change), move |world, head| {
+        let seen = self.head(subject).map_or(0, |head| head.attachments_since);
+        let tag = self.order(subject, host, Command::Alter { change, seen }, move |world, head| {
             world.count("reset or revert");
             let history = &mut world.subjects[subject].history;
             earlier.into_iter().for_each(|token| history.revoke(token, world.now));

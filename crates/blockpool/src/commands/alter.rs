@@ -1,0 +1,63 @@
+//! Changes what a disk is, and then its record (D12, D15).
+
+use super::Operator;
+use super::attach::IfAttached;
+use super::contacts::name_of;
+use anyhow::{Context, Result, bail};
+use blockpool_block::DiskRecord;
+use blockpool_disk::{Command, CommandError, Head, Outcome};
+use blockpool_store::{Change, Description};
+
+impl Operator {
+    /// Any change but a reset, whose image must be held first. Gives the disk as it is afterwards.
+    ///
+    /// Only a revert minds `if_attached`.
+    pub async fn alter_disk(&self, disk: &DiskRecord, change: Change, if_attached: IfAttached) -> Result<Description> {
+        assert!(!matches!(change, Change::Reset { .. }));
+        loop {
+            let head = self.head(disk).await?;
+            if let Change::Revert { .. } = change {
+                self.ensure_unused(disk, &head, if_attached).await?;
+            }
+            if let Some(description) = self.try_to_alter(disk, change.clone(), &head).await? {
+                return Ok(description);
+            }
+        }
+    }
+
+    /// None if it is a reset or a revert, and the attachments are no longer this head's.
+    pub(super) async fn try_to_alter(
+        &self,
+        disk: &DiskRecord,
+        change: Change,
+        head: &Head,
+    ) -> Result<Option<Description>> {
+        let replaces = matches!(change, Change::Reset { .. } | Change::Revert { .. });
+        let name = &disk.name;
+        let done = match self.command(disk, Command::Alter { change, seen: head.attachments_since }).await? {
+            Ok(Outcome::Done(done)) => done,
+            Ok(_) => bail!("can't change disk {name}: a host has answered another question"),
+            Err(CommandError::Overtaken) => return Ok(None),
+            Err(error) => bail!("can't change disk {name}: {error}"),
+        };
+        let updated = self.update_record(disk, replaces.then_some(done.epoch)).await;
+        updated
+            .map(Some)
+            .with_context(|| format!("disk {name} is changed, but run this again so that listings show it"))
+    }
+
+    /// For a command that is about to discard the disk's content.
+    pub(super) async fn ensure_unused(&self, disk: &DiskRecord, head: &Head, if_attached: IfAttached) -> Result<()> {
+        let (name, Some(attachment)) = (&disk.name, head.attachments.iter().next()) else { return Ok(()) };
+        if let Some(host) = self.host_with_client(head).await? {
+            bail!("disk {name} is in use on {host}; stop its VM first");
+        }
+        if if_attached == IfAttached::Refuse {
+            let host = name_of(attachment.host, self.etcd.host(attachment.host).await?.as_ref());
+            bail!(
+                "disk {name} is attached, and may be in use on {host}; stop its VM, or if that has ended, add --force"
+            );
+        }
+        Ok(())
+    }
+}

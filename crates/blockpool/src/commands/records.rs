@@ -1,0 +1,108 @@
+//! Keeps a disk's record in step with its folder (D15).
+//!
+//! The record names every image that the folder may need. A reset adds its image before any host hears of it. An image
+//! is dropped only after a look at the folder, and only if the record is still as it was before that look. So a command
+//! that is interrupted leaves an image held for too long, and never for too short.
+
+use super::Operator;
+use anyhow::{Context, Result, bail};
+use blockpool_block::{DiskRecord, Hold, Image, Volume, VolumeName};
+use blockpool_cluster::etcd::{Name, Named};
+use blockpool_disk::{Command, Head, Outcome};
+use blockpool_store::{Description, Epoch};
+use futures::{StreamExt, stream};
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tokio::time::timeout;
+
+const LOOKS_AT_ONCE: usize = 64;
+/// A disk that waits only leaves images held.
+const LOOK_WITHIN: Duration = Duration::from_secs(10);
+
+/// A disk's entry in etcd, and its folder as of a later moment.
+pub(super) struct Reading {
+    pub stored: Name,
+    pub description: Description,
+    /// What the entry should say.
+    pub record: DiskRecord,
+}
+
+impl Operator {
+    /// As of some moment during the call.
+    pub(super) async fn look_up(&self, disk: &DiskRecord) -> Result<(Head, Description)> {
+        match self.command(disk, Command::LookUp).await?.with_context(|| format!("can't look at disk {}", disk.name))? {
+            Outcome::Found(head, description) => Ok((head, description)),
+            _ => bail!("can't look at disk {}: a host has answered another question", disk.name),
+        }
+    }
+
+    /// `finished` is the epoch of a reset or revert that the caller has seen succeed.
+    pub(super) async fn read_disk(&self, disk: &DiskRecord, finished: Option<Epoch>) -> Result<Reading> {
+        let stored = self.etcd.name(&disk.name).await?.filter(|now| now.named.identity() == disk.identity());
+        let Some((Named::Disk(mut record), stored)) = stored.map(|stored| (stored.named.clone(), stored)) else {
+            bail!("disk {} has been deleted meanwhile", disk.name)
+        };
+        let (head, description) = self.look_up(disk).await?;
+        for hold in &mut record.holds {
+            if let Hold::Reset { image, seen } = *hold
+                && !may_yet_be_reset(&head, seen, finished)
+            {
+                *hold = Hold::Folder(image);
+            }
+        }
+        let record = follow_folder(record, &description);
+        Ok(Reading { stored, description, record })
+    }
+
+    /// Brings the record up to date, and gives the description that it has followed.
+    pub(super) async fn update_record(&self, disk: &DiskRecord, finished: Option<Epoch>) -> Result<Description> {
+        loop {
+            let Reading { stored, description, record } = self.read_disk(disk, finished).await?;
+            if self.write_record(&stored, record, None).await? {
+                return Ok(description);
+            }
+        }
+    }
+
+    /// False if the entry has changed since it was read, or the image `added` is gone.
+    pub(super) async fn write_record(&self, stored: &Name, record: DiskRecord, added: Option<&Image>) -> Result<bool> {
+        let is_current = matches!(&stored.named, Named::Disk(stored) if *stored == record);
+        Ok(is_current || self.etcd.replace_disk(stored, record, added).await?)
+    }
+
+    /// The disks that may need this image. Those that an interrupted command may have left behind are looked at first.
+    pub(super) async fn holders_of(&self, image: &Image) -> Result<Vec<VolumeName>> {
+        let holders = async || {
+            let disks = self.etcd.disks().await?.into_iter();
+            anyhow::Ok(disks.filter(|disk| disk.images().any(|held| held == image.id)))
+        };
+        let update = async |disk: DiskRecord| _ = timeout(LOOK_WITHIN, self.update_record(&disk, None)).await;
+        let updates = Vec::from_iter(holders().await?.filter(|disk| !disk.holds.is_empty()).map(update));
+        stream::iter(updates).buffer_unordered(LOOKS_AT_ONCE).collect::<()>().await;
+        Ok(holders().await?.map(|disk| disk.name).collect())
+    }
+}
+
+/// Whether a reset that has seen this `attachments_since` may come after the look that gave this head. It is written only
+/// in an epoch that has removed all attachments, and such an epoch has only one reset or revert (D12).
+fn may_yet_be_reset(head: &Head, seen: u32, finished: Option<Epoch>) -> bool {
+    seen >= head.attachments_since || head.is_just_cleared() && finished != Some(head.epoch)
+}
+
+/// The record of a folder with this description.
+pub(super) fn follow_folder(record: DiskRecord, description: &Description) -> DiskRecord {
+    // The image may have been indexed after the disk was cloned.
+    let origin = description.origin.clone().map(|origin| {
+        let known = record.origin.as_ref().filter(|known| known.id == origin.id);
+        Image { index: origin.index.or(known.and_then(|known| known.index)), ..origin }
+    });
+    let is_origin = |image| origin.as_ref().is_some_and(|origin| origin.id == image);
+    let mut holds = Vec::from_iter(record.holds.iter().copied().filter(|hold| matches!(hold, Hold::Reset { .. })));
+    let next_origin = record.next_origin.clone().filter(|next| !is_origin(next.id));
+    let needed = BTreeSet::from_iter(description.images().map(|image| image.id));
+    holds.extend(needed.into_iter().filter(|image| !is_origin(*image)).map(Hold::Folder));
+    // A recovery may have given the volume another name than the folder knows.
+    let grown = record.home.clone().zip(description.home.as_ref());
+    let home = grown.map(|(volume, now)| Volume { size_bytes: now.volume.size_bytes, ..volume });
+    DiskRecord { size_bytes: description.size_bytes, origin, home, next_origin, holds, ..record }
+}

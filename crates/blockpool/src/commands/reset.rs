@@ -1,0 +1,113 @@
+//! Takes layered disks back to their image, or on to another (D12, D15).
+
+use super::attach::IfAttached;
+use super::records::Reading;
+use super::{Operator, first_failure, notice};
+use anyhow::{Result, bail, ensure};
+use blockpool_block::{DiskRecord, Hold, Image};
+use blockpool_disk::Head;
+use blockpool_store::Change;
+use futures::{StreamExt, stream};
+
+/// Enough to hide the array's latency, and few enough to leave it to the guests that are running.
+pub(super) const DISKS_AT_ONCE: usize = 64;
+
+pub enum Selection {
+    Named(Vec<String>),
+    /// The layered disks that rest on this image, or will after their next reset.
+    ClonesOf(String),
+}
+
+/// What becomes of one disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reset {
+    Now,
+    /// Its record only notes the image, if one is given.
+    Later,
+}
+
+impl Operator {
+    /// Discards all that these disks have written. If one is refused, the others are still reset.
+    ///
+    /// A disk is never taken from a running VM. If it has auto-reset, it gets the image once that VM has shut down.
+    pub async fn reset_disks(&self, selection: &Selection, to: Option<&str>, if_attached: IfAttached) -> Result<()> {
+        let disks = self.selected(selection).await?;
+        let image = if let Some(name) = to { Some(self.image_to_clone(name).await?) } else { None };
+        if let Some(image) = &image {
+            self.prepare_for_clones(image).await;
+        }
+        let reset = async |disk: &DiskRecord| {
+            let judge = async |head: &Head| match self.ensure_unused(disk, head, if_attached).await {
+                Ok(()) => Ok(Reset::Now),
+                Err(_) if head.switches.auto_reset && image.is_some() => Ok(Reset::Later),
+                Err(in_use) => Err(in_use),
+            };
+            self.reset(disk, image.as_ref(), judge).await
+        };
+        let bar = self.disk_bar("resetting", disks.len());
+        let resets = stream::iter(Vec::from_iter(disks.iter().map(reset))).buffer_unordered(DISKS_AT_ONCE);
+        let results: Vec<Result<Reset>> = resets.inspect(|_| bar.inc(1)).collect().await;
+        bar.finish_and_clear();
+        let [now, later] =
+            [Reset::Now, Reset::Later].map(|kind| results.iter().flatten().filter(|it| **it == kind).count());
+        if later > 0 {
+            notice(&format!("disks that are reset: {now}; that will be once their VMs have shut down: {later}"));
+        } else if let Selection::ClonesOf(_) = selection {
+            notice(&format!("disks that are reset: {now}"));
+        }
+        first_failure(results.into_iter().map(|result| result.map(drop)).collect())
+    }
+
+    async fn selected(&self, selection: &Selection) -> Result<Vec<DiskRecord>> {
+        let image = match selection {
+            Selection::Named(names) if names.is_empty() => bail!("name the disks to reset"),
+            Selection::Named(names) => return self.disks_named(names).await,
+            Selection::ClonesOf(image) => self.image(image).await?,
+        };
+        let mut disks = self.etcd.disks().await?;
+        disks.retain(|it| it.home.is_none() && it.origin.iter().chain(&it.next_origin).any(|it| it.id == image.id));
+        Ok(disks)
+    }
+
+    /// The host acts only on the attachments that `judge` has seen.
+    async fn reset(
+        &self,
+        disk: &DiskRecord,
+        to: Option<&Image>,
+        judge: impl AsyncFn(&Head) -> Result<Reset>,
+    ) -> Result<Reset> {
+        loop {
+            // This comes before the record, which therefore shows the image of any reset that this head has begun.
+            let head = self.head(disk).await?;
+            let Reading { stored, mut record, .. } = self.read_disk(disk, None).await?;
+            let image = ensure_can_be_reset(&record, to)?.clone();
+            let verdict = judge(&head).await?;
+            let added = record.images().all(|held| held != image.id).then_some(&image);
+            record.next_origin =
+                Some(image.clone()).filter(|_| record.origin.as_ref().is_none_or(|it| it.id != image.id));
+            let hold = Hold::Reset { image: image.id, seen: head.attachments_since };
+            if verdict == Reset::Now && !record.holds.contains(&hold) {
+                record.holds.push(hold);
+            }
+            if !self.write_record(&stored, record, added).await? {
+                let is_there = added.is_none() || self.image(&image.volume.name).await? == image;
+                ensure!(is_there, "image {} has just been removed or indexed", image.volume);
+                continue;
+            }
+            let change = Change::Reset { origin: Some(image) };
+            if verdict == Reset::Later || self.try_to_alter(disk, change, &head).await?.is_some() {
+                return Ok(verdict);
+            }
+        }
+    }
+}
+
+/// Gives the image that a reset takes the disk to.
+pub(super) fn ensure_can_be_reset<'a>(disk: &'a DiskRecord, to: Option<&'a Image>) -> Result<&'a Image> {
+    let name = &disk.name;
+    ensure!(disk.home.is_none(), "disk {name} is plain, and only a layered disk can be reset; clone the image anew");
+    let Some(image) = to.or(disk.next_origin.as_ref()).or(disk.origin.as_ref()) else {
+        bail!("disk {name} is no clone, so it has no image to go back to; give it one with `blockpool disk reset --to`")
+    };
+    Ok(image)
+}

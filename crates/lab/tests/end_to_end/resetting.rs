@@ -1,0 +1,160 @@
+//! `disk reset` (D12, D15).
+
+use crate::harness::{Cluster, MIB, assert_same, random_bytes, wait_until};
+use blockpool_lab::cluster::Backend;
+
+/// With the images `old`, of 1 MiB, and `new`, of 2.
+fn with_images() -> (Cluster, Vec<u8>, Vec<u8>) {
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
+    let (old, new) = (random_bytes(1, MIB), random_bytes(2, 2 * MIB));
+    cluster.import("old", &old);
+    cluster.import("new", &new);
+    (cluster, old, new)
+}
+
+#[track_caller]
+fn assert_reads(cluster: &Cluster, disk: &str, expected: &[u8]) {
+    (0..3).for_each(|host| assert_same(disk, &cluster.content(&cluster.uri(host, disk)), expected));
+}
+
+#[test]
+fn a_clone_goes_back_to_its_image_and_on_to_a_larger_one() {
+    let (cluster, old, new) = with_images();
+    cluster.ok("disk clone vm other --from old");
+    cluster.write(0, "other", 0, &[3; 4096]);
+    cluster.write(0, "vm", 0, &[1; 8192]);
+    cluster.ok("drain");
+    cluster.write(1, "vm", 4096, &[2; 8192]);
+    let mut reader = cluster.connect(2, "vm");
+    assert_eq!(reader.read(4096, 4096), [2; 4096]);
+
+    cluster.ok("disk reset vm");
+    assert_same("an old connection", &reader.read(0, MIB), &old);
+    assert_reads(&cluster, "vm", &old);
+    assert_eq!(cluster.connect(1, "other").read(0, 4096), [3; 4096]);
+
+    cluster.write(2, "vm", 0, &[4; 4096]);
+    cluster.ok("disk reset vm --to new");
+    assert_reads(&cluster, "vm", &new);
+    let row = cluster.disk("vm");
+    assert!(row["image"] == "new" && row["size_bytes"] == 2 * MIB && row["next_image"].is_null(), "{row}");
+    assert!(cluster.fails("image delete new").contains("1 clones"));
+    assert!(cluster.fails("image delete old").contains("1 clones"));
+    cluster.ok("disk delete other");
+    cluster.ok("image delete old");
+    assert_same("an old connection", &reader.read(0, MIB), &new[..MIB]);
+    cluster.ok("drain");
+    assert_same("its folder", &cluster.exported("vm"), &new);
+    cluster.ok("disk delete vm");
+    cluster.ok("image delete new");
+}
+
+#[test]
+fn what_is_discarded_is_not_written() {
+    // A host that is short of memory would log at once.
+    let cluster = Cluster::with(|spec| spec.memory_bytes = 1 << 30);
+    cluster.import("golden", &random_bytes(1, 16 * MIB));
+    cluster.ok("disk clone vm --from golden");
+    let written = || cluster.array_metrics().get("array_bytes_total", "op=\"write\"") as usize;
+    // Writes are logged after 5 s whatever happens, so a round on a busy machine may prove nothing.
+    wait_until("a reset has come before its disk's writes were due", || {
+        let (before, began) = (written(), std::time::Instant::now());
+        cluster.start_guest(0, "vm").write(0, &random_bytes(rand::random(), MIB));
+        cluster.ok("disk reset vm --force");
+        let is_in_time = began.elapsed().as_secs() < 4;
+        cluster.ok("drain");
+        assert!(!is_in_time || written() - before < MIB / 4, "{} bytes were written", written() - before);
+        is_in_time
+    });
+}
+
+#[test]
+fn a_rollout_leaves_running_vms_alone() {
+    let (cluster, old, new) = with_images();
+    cluster.ok("disk clone idle pooled personal --from old");
+    cluster.ok("disk clone plain --from old --plain");
+    cluster.ok("disk auto-reset idle pooled on");
+    let (mut pooled, mut personal) = (cluster.start_guest(0, "pooled"), cluster.start_guest(1, "personal"));
+    pooled.write(0, &[1; 4096]);
+    personal.write(0, &[2; 4096]);
+
+    for force in ["", " --force"] {
+        let refusal = cluster.fails(&format!("disk reset --clones-of old --to new{force}"));
+        assert!(refusal.contains("disk personal is in use") && !refusal.contains("more failed"), "{refusal}");
+    }
+    assert_reads(&cluster, "idle", &new);
+    assert_reads(&cluster, "plain", &old);
+    for (guest, byte) in [(&mut pooled, 1), (&mut personal, 2)] {
+        guest.write(4096, &[byte; 4096]);
+        assert_same("a running VM", &guest.read(0, MIB), &[&[byte; 8192], &old[8192..]].concat());
+    }
+    assert!(cluster.disk("pooled")["next_image"] == "new" && cluster.disk("personal")["next_image"].is_null());
+    cluster.ok("disk delete idle");
+    assert!(cluster.fails("image delete new").contains("pooled"));
+
+    cluster.ok("disk reset --clones-of new --to old");
+    assert!(cluster.disk("pooled")["next_image"].is_null());
+    cluster.ok("disk reset pooled --to new");
+    cluster.stop_guest(pooled, "pooled");
+    cluster.ok("disk reset pooled");
+    assert_reads(&cluster, "pooled", &new);
+}
+
+#[test]
+fn a_refused_reset_changes_nothing() {
+    let (cluster, old, _) = with_images();
+    cluster.ok("disk clone vm --from old");
+    cluster.ok("disk clone plain --from old --plain");
+    cluster.ok("disk create blank --size 1MiB --layered");
+    let disks = ["vm", "plain", "blank"];
+    disks.iter().for_each(|disk| cluster.write(0, disk, 0, &[1; 4096]));
+    for (command, why) in [
+        ("reset vm typo", "no disk named \"typo\""),
+        ("reset vm old", "old is an image"),
+        ("reset vm --to typo", "no image named \"typo\""),
+        ("reset vm --to plain", "plain is a disk"),
+        ("reset --clones-of typo", "no image named \"typo\""),
+        ("reset vm --clones-of old", "cannot be used with"),
+        ("reset --to new", "required"),
+        ("reset plain", "only a layered disk"),
+        ("reset blank", "no image to go back to"),
+        ("auto-reset plain on", "only a layered disk"),
+        ("auto-reset blank on", "no image to go back to"),
+    ] {
+        let refusal = cluster.fails(&format!("disk {command}"));
+        assert!(refusal.contains(why), "{command}: {refusal}");
+    }
+    let export = format!("vm@{}", cluster.attach_on(1, "vm").token);
+    assert!(cluster.fails("disk reset vm --to new").contains("--force"));
+    disks.iter().for_each(|disk| assert_eq!(cluster.connect(2, disk).read(0, 4096), [1; 4096]));
+
+    cluster.ok("disk reset vm vm --force");
+    assert!(!cluster.is_exported(1, &export));
+    assert_reads(&cluster, "vm", &old);
+}
+
+#[test]
+fn a_recovery_finds_the_new_image_and_the_mark() {
+    let (cluster, _, mut new) = with_images();
+    cluster.ok("disk clone closed open --from old");
+    cluster.ok("disk auto-reset closed on");
+    cluster.ok("disk reset --clones-of old --to new");
+    cluster.ok("drain closed");
+    let _guest = cluster.start_guest(0, "open");
+    cluster.kill_all_hosts().unwrap();
+    cluster.lose_etcd();
+    cluster.ok("recover");
+    cluster.start_all_hosts().unwrap();
+
+    for (disk, auto_reset) in [("closed", true), ("open", false)] {
+        let row = cluster.disk(disk);
+        assert!(row["image"] == "new" && row["size_bytes"] == 2 * MIB && row["auto_reset"] == auto_reset, "{row}");
+    }
+    assert!(cluster.fails("image delete new").contains("2 clones"));
+    cluster.ok("disk reopen open --accept-data-loss");
+    cluster.ok("image delete old");
+    assert_reads(&cluster, "closed", &new);
+    cluster.write(0, "open", MIB, &[1; 4096]);
+    new[MIB..][..4096].fill(1);
+    assert_reads(&cluster, "open", &new);
+}
