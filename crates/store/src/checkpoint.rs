@@ -24,6 +24,17 @@ pub(crate) struct Checkpoint {
     pub freed_bytes: u64,
     /// Some blocks of the last write-back (D13).
     pub home_samples: Vec<BlockAddr>,
+    /// The home volume has all writes up to here, or later versions of their blocks.
+    pub written_back: Option<Position>,
+    pub unfinished_pass: Option<Pass>,
+}
+
+/// The write-back of one checkpoint. It may take many rounds and owners, and ends however much is written meanwhile.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Pass {
+    pub goal: Position,
+    /// So many of the oldest layers hold the writes up to there. No later one is merged with them.
+    pub layers: usize,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -53,8 +64,25 @@ impl Logged {
 
 impl Checkpoint {
     pub fn empty(description: Description) -> Checkpoint {
-        let (layers, segments, home_samples) = Default::default();
-        Checkpoint { description, layers, segments, logged_bytes: 0, allowed_bytes: 0, freed_bytes: 0, home_samples }
+        Checkpoint {
+            description,
+            layers: Vec::new(),
+            segments: Vec::new(),
+            logged_bytes: 0,
+            allowed_bytes: 0,
+            freed_bytes: 0,
+            home_samples: Vec::new(),
+            written_back: None,
+            unfinished_pass: None,
+        }
+    }
+
+    pub fn is_sane(&self) -> bool {
+        self.layers.iter().all(|layer| layer.is_sane()) && self.layers_in_pass() <= self.layers.len()
+    }
+
+    pub fn layers_in_pass(&self) -> usize {
+        self.unfinished_pass.map_or(0, |pass| pass.layers)
     }
 
     /// Notes the space that a batch has taken, and what its trims may have freed.

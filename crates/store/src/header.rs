@@ -62,7 +62,7 @@ impl Header {
         let before = header.trail.len();
         let is_sane = match &header.body {
             Body::Batch(contents) => (1..=MAX_TAIL_BATCHES).contains(&before) && contents.entries() <= Cut::MAX_ENTRIES,
-            Body::Checkpoint(checkpoint) => before <= 1 && checkpoint.layers.iter().all(|layer| layer.is_sane()),
+            Body::Checkpoint(checkpoint) => before <= 1 && checkpoint.is_sane(),
             Body::Rescue(rescued) => before == 1 && rescued.layer.iter().all(|layer| layer.is_sane()),
         };
         (is_sane && header.trail.iter().all(|before| *before < preamble.position)).then_some(header)

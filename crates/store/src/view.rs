@@ -132,6 +132,11 @@ impl View {
         self.home().is_some() && self.0.map.sources.iter().all(is_at_home)
     }
 
+    /// Whether its home volume holds all writes up to that position, or later versions of their blocks.
+    pub fn is_written_back_to(&self, position: Position) -> bool {
+        self.0.checkpoint.written_back >= Some(position) || self.position() >= position && self.is_written_back()
+    }
+
     /// Extents that cover the range exactly, in order. There is one for each stored block, so keep the range to what a
     /// request may have.
     pub async fn locate(&self, io: &impl Io, range: BlockRange, purpose: Purpose) -> Vec<Extent> {

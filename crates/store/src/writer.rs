@@ -57,7 +57,7 @@ impl Writer {
             view: base,
             log: Log::new(epoch, settings),
             job: Weak::new(),
-            last_chore: Chore::Fingerprint,
+            last_chore: Chore::BEFORE_WRITE_BACK,
             last_round_left_segment: false,
             reverting_to: None,
             unfinished_commit: None,
@@ -218,8 +218,7 @@ impl Writer {
             _ => {
                 let mut checkpoint = self.last_checkpoint();
                 prepared.apply(&mut checkpoint);
-                let frozen = prepared.rest().map_or(0, |rest| rest.0.checkpoint.layers.len());
-                self.with_tail(io, checkpoint, frozen).await?
+                self.with_tail(io, checkpoint, 0).await?
             }
         };
         let written = self.write_checkpoint(io, checkpoint.clone(), self.view.sequence()).await;
@@ -228,18 +227,10 @@ impl Writer {
         }
         written?;
         self.end_job();
+        if self.view.0.checkpoint.unfinished_pass.is_some() {
+            self.last_chore = Chore::BEFORE_WRITE_BACK;
+        }
         Ok(self.view.clone())
-    }
-
-    /// The next round of an unfinished write-back. Call it right after the commit, since a later checkpoint may merge its
-    /// layer. It has only the first round's versions, which count (S13), so it ends however much is written meanwhile.
-    pub fn resume(&mut self, committed: &Prepared) -> Option<Job> {
-        let rest = committed.rest()?;
-        let is_in_place = self.view.0.checkpoint.layers.starts_with(&rest.0.checkpoint.layers);
-        assert!(is_in_place && self.job.strong_count() == 0, "the round before has just been committed");
-        let job = Job::new(Chore::WriteBack, rest, &self.log.numbers, self.log.settings);
-        self.job = Arc::downgrade(job.ticket());
-        Some(job)
     }
 
     /// The view that was just written is the first that decides about the job's files.
@@ -271,6 +262,7 @@ impl Writer {
         let State { tail, rescues, map, .. } = &*self.view.0;
         tail.iter().for_each(|batch| checkpoint.add_batch(*batch));
 
+        let frozen = frozen.max(checkpoint.layers_in_pass());
         let mut entries: Vec<u64> = checkpoint.layers.iter().skip(frozen).map(|layer| layer.entries).collect();
         entries.push(map.batches().map(|batch| batch.len() as u64).sum());
         let merging = merge_from(&entries, self.log.settings.merge_entries.into());

@@ -184,6 +184,8 @@ pub enum Query {
     WriteBack,
     /// Where the first part of the range has zeros.
     Survey(BlockRange),
+    /// Wait until a plain disk's home volume holds this durable position. Later writes don't prolong that.
+    WriteBackTo(Position),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -17,8 +17,7 @@ fn marks(state: &State) -> Option<&Marks> {
 pub(crate) async fn record(disk: Disk, epoch: Epoch) {
     let (mut replaces, mut backoff) = (None, Backoff::default());
     loop {
-        disk.until(|state| marks(state).filter(|marks| marks.recorded().0 < marks.counted().position()).map(drop))
-            .await;
+        disk.until(|state| marks(state).filter(|marks| marks.recorded() < marks.counted().position()).map(drop)).await;
         disk.io.within(RECORD_WITHIN, disk.until(|state| (state.waiters > 0).then_some(()))).await;
         let counted = disk.until(|state| Some(marks(state)?.counted().clone())).await;
         let note = || {

@@ -141,9 +141,11 @@ async fn drain(disk: &Disk) -> Result<Head> {
         if check_not_served_elsewhere(disk).await?.tenure != Tenure::Closed {
             own(disk).await?;
         }
-        let Some((head, Finding::Durable(position))) = query(disk, &Query::WriteBack).await else {
-            return Err(CommandError::Deleted);
-        };
+        let (mut head, mut position) = durable(disk, Query::Flush).await?;
+        // Every later owner is asked for the same position, so the drain doesn't wait for what those are given to write.
+        if disk.state().last_view.as_ref().is_none_or(|view| view.description().home.is_some()) {
+            (head, position) = durable(disk, Query::WriteBackTo(position)).await?;
+        }
         confirm_files(disk, &head, position).await?;
         // D3.
         raise(disk, &head, Some(position)).await?;
@@ -158,6 +160,13 @@ async fn drain(disk: &Disk) -> Result<Head> {
         }
         // A client has left a write behind that may wait for a dead peer. A takeover commits it.
         insist(disk, Aim::Own { silent: None }).await?;
+    }
+}
+
+async fn durable(disk: &Disk, wanted: Query) -> Result<(Head, Position)> {
+    match query(disk, &wanted).await {
+        Some((head, Finding::Durable(position))) => Ok((head, position)),
+        _ => Err(CommandError::Deleted),
     }
 }
 
@@ -214,7 +223,7 @@ async fn alter_in(disk: &Disk, epoch: Epoch, change: Change) -> Result<()> {
     let counted = async {
         let position = written.await.map_err(|_| Trouble::Contended)??;
         let is_recorded =
-            |state: &mut State| (state.owner_of(epoch)?.marks.as_ref()?.recorded().0 >= position).then_some(());
+            |state: &mut State| (state.owner_of(epoch)?.marks.as_ref()?.recorded() >= position).then_some(());
         disk.until(is_recorded).await;
         confirm_ownership(disk, epoch).await;
         Ok(())

@@ -1,7 +1,7 @@
 //! Writes an owner's batches and checkpoints, one at a time (S3), and starts its upkeep.
 
 use super::array::{self, Array, Patient};
-use super::pass::Pass;
+use super::pass::{Rounds, is_outdated};
 use super::room::Room;
 use super::witness::look;
 use super::{bookkeeping, home};
@@ -43,8 +43,8 @@ pub(crate) fn start(disk: &Disk, epoch: Epoch) {
 }
 
 async fn run(disk: Disk, epoch: Epoch) {
-    let pass = Pass::first_of(&disk, epoch);
-    let mut logger = Logger { disk: &disk, epoch, backoff: Backoff::default(), room: Room::default(), pass };
+    let rounds = Rounds::of(&disk, epoch);
+    let mut logger = Logger { disk: &disk, epoch, backoff: Backoff::default(), room: Room::default(), rounds };
     let Some(mut writer) = logger.open().await else { return };
     loop {
         let done = match disk.when_due(|state| next_step(&disk, state, state.owner.as_ref()?)).await {
@@ -139,8 +139,7 @@ struct Logger<'a> {
     epoch: Epoch,
     backoff: Backoff,
     room: Room,
-    /// That of the last job.
-    pass: Pass,
+    rounds: Rounds,
 }
 
 impl Logger<'_> {
@@ -278,12 +277,11 @@ impl Logger<'_> {
         if planted!(NoUpkeep) {
             job = job.filter(|job| job.chore() != Chore::Clean);
         }
-        self.pass.through = self.owner(|owner| owner.marks.as_ref()?.checkpointed())?;
         self.owner(|owner| owner.upkeep = job.map_or(Upkeep::Idle(Some(conditions)), |job| self.spawn(job)))
     }
 
     fn spawn(&self, job: Job) -> Upkeep {
-        Upkeep::Running { _task: self.disk.io.spawn(run_job(self.disk.clone(), self.epoch, job, self.pass)) }
+        Upkeep::Running { _task: self.disk.io.spawn(run_job(self.disk.clone(), self.epoch, job, self.rounds)) }
     }
 
     /// The job's work is given up if this fails, so that it can't hold up batches. On a full array it is kept: its files
@@ -300,24 +298,12 @@ impl Logger<'_> {
                 self.fail(Error::Full).await;
                 self.owner(|owner| owner.upkeep = Upkeep::Prepared(prepared))
             }
-            written => {
-                let is_committed = self.raise(written, None).await?;
-                if is_committed
-                    && !self.pass.is_outdated(self.disk)
-                    && let Some(job) = writer.resume(&prepared)
-                {
-                    return self.owner(|owner| owner.upkeep = self.spawn(job));
-                }
-                let through = self.pass.through.filter(|_| is_committed && prepared.has_written_all_back());
-                self.owner(|owner| {
-                    owner.marks.as_mut().map(|marks| marks.written_back = marks.written_back.max(through))
-                })?
-            }
+            written => self.raise(written, None).await.map(drop),
         }
     }
 }
 
-async fn run_job(disk: Disk, epoch: Epoch, job: Job, pass: Pass) {
+async fn run_job(disk: Disk, epoch: Epoch, mut job: Job, rounds: Rounds) {
     let session = disk.state().owner_of(epoch).and_then(|owner| owner.head.home_writer);
     let result = match job.chore() {
         // Nothing needs it soon, so it takes only idle time, and is given up for a write-back that is awaited (D13).
@@ -329,8 +315,11 @@ async fn run_job(disk: Disk, epoch: Epoch, job: Job, pass: Pass) {
             race(work, disk.until(|state| is_home_awaited(state).then_some(None))).await
         }
         Chore::WriteBack => {
-            let began = disk.io.now();
-            let next_runs = |may_end| pass.next_runs(&disk, began, may_end);
+            if is_outdated(&disk, job.goal()) {
+                job.begin_new_pass();
+            }
+            let (goal, began) = (job.goal(), disk.io.now());
+            let next_runs = |may_end| rounds.next_runs(&disk, goal, began, may_end);
             Some(job.run_round(&Array::with_session(&disk, session), next_runs).await)
         }
         _ => Some(job.run(&Array::with_session(&disk, session)).await),

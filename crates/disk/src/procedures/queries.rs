@@ -12,7 +12,7 @@ use crate::runtime::signal::race;
 use crate::state::disk::{Disk, State};
 use crate::state::marks::needs_write_back;
 use blockpool_block::{Block, BlockRange, Fill, Incarnation, Survey};
-use blockpool_store::{Epoch, Purpose, View};
+use blockpool_store::{Epoch, Position, Purpose, View};
 use futures::future::join_all;
 
 /// The array may fail a request that works the next time.
@@ -89,11 +89,11 @@ async fn while_closed(disk: &Disk, head: &Head, query: &Query) -> Option<Finding
             Finding::Survey(survey(disk, &view, range.clone(), Survey::from_iter([(range.end, Fill::Below)])).await)
         }
         Query::Describe => Finding::Description(Box::new(view.description().clone())),
-        Query::WriteBack if needs_write_back(&view) => {
+        Query::WriteBack | Query::WriteBackTo(_) if needs_write_back(&view) => {
             disk.change(|state| state.stuck_at = Some(head.epoch));
             return None;
         }
-        Query::Flush | Query::WriteBack => Finding::Durable(head.base),
+        Query::Flush | Query::WriteBack | Query::WriteBackTo(_) => Finding::Durable(head.base),
     };
     if planted!(ClosedReadUnconfirmed) {
         return Some(finding);
@@ -136,8 +136,9 @@ pub(crate) async fn as_owner(disk: &Disk, epoch: Epoch, query: &Query) -> Findin
             let counted = |state: &mut State| Some(state.owner_of(epoch)?.marks.as_ref()?.counted().view.clone());
             Finding::Description(Box::new(disk.until(counted).await.description().clone()))
         }
-        Query::Flush => make_durable(disk, epoch, false).await,
-        Query::WriteBack => make_durable(disk, epoch, true).await,
+        Query::Flush => make_durable(disk, epoch, false, log_committed(disk, epoch)).await,
+        Query::WriteBack => make_durable(disk, epoch, true, log_committed(disk, epoch)).await,
+        Query::WriteBackTo(position) => make_durable(disk, epoch, true, async { *position }).await,
     };
     confirm_ownership(disk, epoch).await;
     finding
@@ -182,25 +183,37 @@ pub(crate) async fn read_as_owner(disk: &Disk, epoch: Epoch, range: BlockRange) 
     }
 }
 
-/// Waits until all that is committed now is reported as durable (S4, D3).
-async fn make_durable(disk: &Disk, epoch: Epoch, at_home: bool) -> Finding {
-    let _waiting = disk.wait_for_array(at_home);
+/// Gives a position that holds all that is committed now.
+async fn log_committed(disk: &Disk, epoch: Epoch) -> Position {
     let hurry = |state: &mut State| {
         state.serving()?;
-        let is_first = at_home && state.home_waiters == 1;
         let owner = state.owner_of(epoch)?;
         owner.hurried = owner.stream.committed();
-        if is_first {
-            owner.awaited_at_home = owner.hurried;
-        }
         Some(owner.hurried)
     };
     let target = disk.until(hurry).await;
     disk.notify();
+    let logged = disk.until(|state| {
+        let newest = state.owner_of(epoch)?.marks.as_ref()?.newest();
+        (newest.through >= target).then(|| newest.position())
+    });
+    logged.await
+}
+
+/// Waits until the target is reported as durable (S4, D3).
+async fn make_durable(disk: &Disk, epoch: Epoch, at_home: bool, target: impl Future<Output = Position>) -> Finding {
+    let _waiting = disk.wait_for_array(at_home);
+    if at_home && disk.state().home_waiters == 1 {
+        disk.change(|state| state.owner_of(epoch).map(|owner| owner.awaited_at_home = None));
+    }
+    let target = target.await;
+    if at_home && let Some(owner) = disk.state().owner_of(epoch) {
+        owner.awaited_at_home = owner.awaited_at_home.into_iter().chain([target]).min();
+    }
     let durable = disk.until(|state| {
         let marks = state.owner_of(epoch)?.marks.as_ref()?;
-        let (position, through) = marks.recorded();
-        (through >= target && (!at_home || marks.is_at_home(target))).then_some(position)
+        let position = marks.recorded();
+        (position >= target && (!at_home || marks.is_at_home(target))).then_some(position)
     });
     Finding::Durable(durable.await)
 }

@@ -33,25 +33,13 @@ pub(crate) struct Marks {
     offered: Mark,
     counted: Mark,
     /// It counts, and is noted outside its segment. Only this is reported as durable.
-    recorded: (Position, u64),
-    /// How far the newest checkpoint goes. None if it is before the base.
-    checkpointed: Option<u64>,
-    /// The home volume has the pieces up to this one, or later versions.
-    pub written_back: Option<u64>,
+    recorded: Position,
 }
 
 impl Marks {
     /// The base counts, and the head records it.
     pub fn new(base: Mark) -> Marks {
-        let (checkpointed, written_back) = (base.is_checkpoint().then_some(base.through), None);
-        Marks {
-            checkpointed,
-            written_back,
-            recorded: (base.position(), base.through),
-            newest: base.clone(),
-            offered: base.clone(),
-            counted: base,
-        }
+        Marks { recorded: base.position(), newest: base.clone(), offered: base.clone(), counted: base }
     }
 
     pub fn newest(&self) -> &Mark {
@@ -62,17 +50,13 @@ impl Marks {
         &self.counted
     }
 
-    pub fn recorded(&self) -> (Position, u64) {
+    pub fn recorded(&self) -> Position {
         self.recorded
     }
 
-    pub fn checkpointed(&self) -> Option<u64> {
-        self.checkpointed
-    }
-
-    /// Also true for a layered disk. The piece must count.
-    pub fn is_at_home(&self, piece: u64) -> bool {
-        self.written_back >= Some(piece) || !needs_write_back(&self.counted.view)
+    /// Also true for a layered disk. The position must count.
+    pub fn is_at_home(&self, position: Position) -> bool {
+        self.counted.view.description().home.is_none() || self.counted.view.is_written_back_to(position)
     }
 
     pub fn all_count(&self) -> bool {
@@ -86,15 +70,12 @@ impl Marks {
 
     pub fn raise(&mut self, mark: Mark) {
         assert!(mark.position() >= self.newest.position() && mark.through >= self.newest.through);
-        if mark.view.checkpoint() != self.newest.view.checkpoint() {
-            self.checkpointed = Some(if mark.is_checkpoint() { mark.through } else { self.newest.through });
-        }
         self.newest = mark;
     }
 
     pub fn record(&mut self, counted: &Mark) {
-        assert!(self.recorded.0 <= counted.position() && counted.position() <= self.counted.position());
-        self.recorded = (counted.position(), counted.through);
+        assert!(self.recorded <= counted.position() && counted.position() <= self.counted.position());
+        self.recorded = counted.position();
     }
 
     /// Returns whether anything has changed.

@@ -25,8 +25,8 @@ pub(crate) struct Owner {
     pub marks: Option<Marks>,
     /// The pieces up to this one are logged without waiting for the interval.
     pub hurried: u64,
-    /// All who wait for the home volume need at least the pieces up to this one.
-    pub awaited_at_home: u64,
+    /// All who wait for the home volume need at least this position there. None until it has been logged.
+    pub awaited_at_home: Option<Position>,
     /// When its last batch ended.
     pub logged_at: Time,
     pub alterations: VecDeque<Alteration>,
@@ -83,7 +83,7 @@ impl Owner {
             marks: None,
             // Inherited writes have waited already, and a disk that keeps moving must still be logged.
             hurried: stream.inherited(),
-            awaited_at_home: 0,
+            awaited_at_home: None,
             stream,
             logged_at: Time::default(),
             alterations: VecDeque::new(),

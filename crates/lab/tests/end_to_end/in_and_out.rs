@@ -213,9 +213,7 @@ fn write_through_is_switched_while_a_client_writes() {
     cluster.assert_holds(1, "vm", &content);
 }
 
-/// A known issue: each new owner's write-back takes in the writes since the drain began.
 #[test]
-#[should_panic(expected = "the drain never returns")]
 fn a_drain_returns_although_its_disk_leaves_every_owner_with_a_backlog() {
     // Each stay leaves more scattered blocks than the array can apply before the next move.
     const STAY: std::time::Duration = std::time::Duration::from_secs(2);

@@ -1,11 +1,12 @@
 //! What a job changes in a checkpoint, and the simplest job: merging layers.
 
-use crate::checkpoint::{Checkpoint, Segment};
+use crate::checkpoint::{Checkpoint, Pass, Segment};
 use crate::error::Result;
 use crate::file::FileId;
 use crate::io::Io;
 use crate::map::{Layer, LayerBuilder, Map};
 use crate::output::Output;
+use crate::position::Position;
 use crate::view::View;
 use blockpool_block::{BlockAddr, Set};
 use std::ops::Range;
@@ -19,8 +20,6 @@ pub(super) struct Edit {
     pub dropped: Set<FileId>,
     pub added: Vec<Segment>,
     pub finding: Option<Finding>,
-    /// A write-back has ended its round early, and may go on with the new layer.
-    pub is_unfinished: bool,
 }
 
 pub(super) enum Finding {
@@ -29,7 +28,12 @@ pub(super) enum Finding {
         allowed_bytes: u64,
         freed_bytes: u64,
     },
-    HomeSamples(Vec<BlockAddr>),
+    /// A round of write-back has ended. With `is_unfinished`, the next one goes on with the new layer.
+    Round {
+        goal: Position,
+        samples: Vec<BlockAddr>,
+        is_unfinished: bool,
+    },
     FingerprintedUpTo(BlockAddr),
 }
 
@@ -44,13 +48,22 @@ impl Edit {
         checkpoint.layers.splice(self.replaced.clone(), self.layer.clone());
         checkpoint.segments.retain(|segment| !self.dropped.contains(&segment.file));
         checkpoint.segments.extend(&self.added);
+        // A pass needs its versions even if they have been written over since, and the cleaner takes those for dead.
+        checkpoint.unfinished_pass.take_if(|_| !self.dropped.is_empty());
         match &self.finding {
             None => {}
             Some(Finding::Allowance { allowed_bytes, freed_bytes }) => {
                 checkpoint.allowed_bytes = *allowed_bytes;
                 checkpoint.freed_bytes = checkpoint.freed_bytes.saturating_sub(*freed_bytes);
             }
-            Some(Finding::HomeSamples(samples)) => checkpoint.home_samples.clone_from(samples),
+            Some(Finding::Round { goal, samples, is_unfinished }) => {
+                checkpoint.home_samples.clone_from(samples);
+                checkpoint.unfinished_pass =
+                    is_unfinished.then(|| Pass { goal: *goal, layers: self.replaced.start + 1 });
+                if self.layer.as_ref().is_none_or(|layer| layer.is_at_home) {
+                    checkpoint.written_back = Some(*goal);
+                }
+            }
             Some(Finding::FingerprintedUpTo(end)) => {
                 checkpoint.description.home.iter_mut().for_each(|home| home.adopted.start = *end);
             }

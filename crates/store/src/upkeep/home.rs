@@ -3,6 +3,7 @@
 use super::clean::sum_by_segment;
 use super::edit::{Edit, Finding, closed_segments};
 use crate::blocks::{self, HOME_BLOCKS};
+use crate::checkpoint::{Pass, Segment};
 use crate::description::Home;
 use crate::error::{Error, Result};
 use crate::extent::{Content, Extent};
@@ -28,7 +29,7 @@ const OPS_AT_ONCE: usize = 512;
 /// One job fingerprints this many groups of blocks, which is 1 GiB. Other upkeep can run between two such jobs.
 const GROUPS_TO_FINGERPRINT: u64 = 16;
 
-/// Rewrites the layers from the oldest that isn't all at home, so that they point there.
+/// Rewrites the pass's layers from the oldest that isn't all at home, so that they point there.
 ///
 /// The volume may need room for each block while the segments still have theirs. If the array lacks that much, only the
 /// oldest segments are emptied, which makes room for the next round.
@@ -38,18 +39,20 @@ pub(super) async fn write_back<I: Io>(
     output: &Output<'_, I>,
     view: &View,
     home: &Home,
+    pass: Pass,
     next_runs: impl Fn(bool) -> Option<usize>,
 ) -> Result<Edit> {
-    let (files, volume, layers) = (output.files, &home.volume, &view.0.checkpoint.layers);
+    let (files, volume, layers) = (output.files, &home.volume, &view.0.checkpoint.layers[..pass.layers]);
     let replaced = layers.iter().take_while(|layer| layer.is_at_home).count()..layers.len();
     let map = Map::of_layers(&layers[replaced.clone()], &view.0.map.cache);
     let earlier = earlier_samples(files, view, 1).await;
     compare(files, volume, earlier.as_slice()).await?;
 
     let entries = layers[replaced.clone()].iter().map(|layer| layer.entries).sum();
-    let only = segments_that_fit(output, view, &map, entries).await?;
+    let segments = emptied_by(pass, view);
+    let only = segments_that_fit(output, segments.clone(), &map, entries).await?;
     let (mut scan, mut layer) = (map.scan(0..BlockAddr::MAX), LayerBuilder::new(output, Some(&map)));
-    let mut pass = Pass {
+    let mut round = Round {
         files,
         volume,
         samples: Vec::new(),
@@ -68,19 +71,19 @@ pub(super) async fn write_back<I: Io>(
         }
         let mut rest = &extents[..];
         while !is_unfinished && rest.iter().any(|extent| !extent.content.is_at_home()) {
-            let Some(runs) = next_runs(pass.has_written && only.is_none()) else {
+            let Some(runs) = next_runs(round.has_written && only.is_none()) else {
                 is_unfinished = true;
                 break;
             };
             let most = files.io.job_blocks(rest.len().min(output.settings.job_blocks as usize));
             let group;
             (group, rest) = rest.split_at(group_length(&rest[..most], runs));
-            layer.extend(pass.write(group).await?).await?;
+            layer.extend(round.write(group).await?).await?;
         }
-        pass.kept.extend(rest.iter().filter_map(|extent| Some(extent.content.slot()?.file)));
+        round.kept.extend(rest.iter().filter_map(|extent| Some(extent.content.slot()?.file)));
         layer.extend(rest.to_vec()).await?;
     }
-    if let Some(failure) = pass.failure.filter(|_| !pass.has_written) {
+    if let Some(failure) = round.failure.filter(|_| !round.has_written) {
         return Err(failure);
     }
     if !planted!(HomeNotFlushed) {
@@ -88,21 +91,27 @@ pub(super) async fn write_back<I: Io>(
     }
     // If the array goes back after the last samples, it loses this layer, and the commit notices that.
     let layer = layer.finish().await?;
-    compare(files, volume, &[earlier.as_slice(), &pass.samples].concat()).await?;
+    compare(files, volume, &[earlier.as_slice(), &round.samples].concat()).await?;
 
+    let layer = layer.map(Arc::new);
     if let Some(only) = only {
-        return Ok(Edit { dropped: &only - &pass.kept, ..Edit::on_top(view, layer) });
+        return Ok(Edit { replaced: pass.layers..pass.layers, layer, dropped: &only - &round.kept, ..Edit::default() });
     }
-    let older = view.0.checkpoint.home_samples.iter().filter(|address| !pass.spread.contains(address));
-    let samples = pass.spread.iter().chain(older).copied().take(LISTED_SAMPLES).collect();
+    let older = view.0.checkpoint.home_samples.iter().filter(|address| !round.spread.contains(address));
+    let samples = round.spread.iter().chain(older).copied().take(LISTED_SAMPLES).collect();
     Ok(Edit {
         replaced,
-        layer: layer.map(Arc::new),
-        dropped: closed_segments(view).map(|segment| segment.file).filter(|file| !pass.kept.contains(file)).collect(),
+        layer,
+        dropped: segments.iter().map(|segment| segment.file).filter(|file| !round.kept.contains(file)).collect(),
         added: Vec::new(),
-        finding: Some(Finding::HomeSamples(samples)),
-        is_unfinished,
+        finding: Some(Finding::Round { goal: pass.goal, samples, is_unfinished }),
     })
+}
+
+/// The segments to which no layer above the pass's points. What is written after its goal goes to no earlier file.
+fn emptied_by(pass: Pass, view: &View) -> Vec<&Segment> {
+    let is_last = view.0.checkpoint.layers[pass.layers..].iter().all(|layer| layer.is_at_home);
+    closed_segments(view).filter(|segment| is_last || segment.file < FileId::of(pass.goal)).collect()
 }
 
 /// So many of the extents hold at most this many runs to write. Trims gain nothing from a large group, so it has few.
@@ -121,11 +130,11 @@ fn group_length(extents: &[Extent], most_runs: usize) -> usize {
 /// The oldest segments whose live blocks take half of the array's free room, and at least one. None stands for all.
 async fn segments_that_fit<I: Io>(
     output: &Output<'_, I>,
-    view: &View,
+    mut segments: Vec<&Segment>,
     map: &Map,
     entries: u64,
 ) -> Result<Option<Set<FileId>>> {
-    let (files, mut segments) = (output.files, Vec::from_iter(closed_segments(view)));
+    let files = output.files;
     if segments.is_empty() {
         return Ok(None);
     }
@@ -174,7 +183,7 @@ async fn compare(files: Files<'_, impl Io>, volume: &Volume, samples: &[Extent])
     blocks::read(files, Some(volume), samples).await.into_iter().try_for_each(|(_, block)| block.map(drop))
 }
 
-struct Pass<'a, I> {
+struct Round<'a, I> {
     files: Files<'a, I>,
     volume: &'a Volume,
     samples: Vec<Extent>,
@@ -186,7 +195,7 @@ struct Pass<'a, I> {
     has_written: bool,
 }
 
-impl<I: Io> Pass<'_, I> {
+impl<I: Io> Round<'_, I> {
     /// Gives the extents as they will be once the volume is flushed.
     async fn write(&mut self, group: &[Extent]) -> Result<Vec<Extent>> {
         let stored: Vec<Extent> = group.iter().filter(|extent| extent.content.slot().is_some()).cloned().collect();

@@ -1,15 +1,15 @@
 //! Which job is due, and its life from the writer and back.
 
-use super::edit::Finding;
 use super::edit::{Edit, merge};
 use super::{clean, home};
-use crate::checkpoint::{Checkpoint, merge_from};
+use crate::checkpoint::{Checkpoint, Pass, merge_from};
 use crate::error::Result;
 use crate::io::{Io, Purpose};
 use crate::map::Map;
 use crate::output::{Numbers, Output};
+use crate::position::Position;
 use crate::settings::Settings;
-use crate::view::{State, View};
+use crate::view::View;
 use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +27,7 @@ pub enum Chore {
 pub struct Job {
     chore: Chore,
     view: View,
+    pass: Pass,
     numbers: Numbers,
     settings: Settings,
     ticket: Arc<Ticket>,
@@ -35,8 +36,6 @@ pub struct Job {
 /// A job's result, for [`Writer::commit`](crate::Writer::commit). Drop it to give it up.
 pub struct Prepared {
     edit: Edit,
-    /// What an unfinished write-back goes on with: the job's own checkpoint, edited. It has no later writes.
-    rest: Option<View>,
     ticket: Arc<Ticket>,
 }
 
@@ -49,13 +48,22 @@ pub(crate) struct Ticket {
 }
 
 fn oldest_to_merge(checkpoint: &Checkpoint) -> Option<usize> {
-    merge_from(&checkpoint.layers.iter().map(|layer| layer.entries).collect::<Vec<_>>(), u64::MAX)
+    let first = checkpoint.layers_in_pass();
+    let entries: Vec<u64> = checkpoint.layers[first..].iter().map(|layer| layer.entries).collect();
+    merge_from(&entries, u64::MAX).map(|from| first + from)
+}
+
+fn new_pass(view: &View) -> Pass {
+    Pass { goal: view.checkpoint(), layers: view.0.checkpoint.layers.len() }
 }
 
 impl Chore {
+    /// In the order of their turns.
+    pub(crate) const BEFORE_WRITE_BACK: Chore = Chore::Fingerprint;
+
     /// For finding the closed disks that are worth opening (D6).
     pub fn due_at(view: &View, settings: Settings, may_write_home: bool) -> Option<Chore> {
-        Chore::next_due(&view.0.checkpoint, &settings, may_write_home, Chore::Fingerprint)
+        Chore::next_due(&view.0.checkpoint, &settings, may_write_home, Chore::BEFORE_WRITE_BACK)
     }
 
     /// They take turns, so that one which keeps failing holds up no other.
@@ -83,7 +91,8 @@ impl Chore {
 impl Job {
     pub(crate) fn new(chore: Chore, view: &View, numbers: &Numbers, settings: Settings) -> Job {
         let ticket = Arc::new(Ticket { layers: view.0.checkpoint.layers.len(), first_number: numbers.next() });
-        Job { chore, view: view.clone(), numbers: numbers.clone(), settings, ticket }
+        let pass = view.0.checkpoint.unfinished_pass.unwrap_or_else(|| new_pass(view));
+        Job { chore, view: view.clone(), pass, numbers: numbers.clone(), settings, ticket }
     }
 
     pub(crate) fn ticket(&self) -> &Arc<Ticket> {
@@ -94,35 +103,39 @@ impl Job {
         self.chore
     }
 
+    /// The checkpoint whose versions a write-back writes. It is an earlier one if that one's pass is unfinished.
+    pub fn goal(&self) -> Position {
+        self.pass.goal
+    }
+
+    /// Makes the last checkpoint the goal. What an unfinished pass has done stays done.
+    pub fn begin_new_pass(&mut self) {
+        self.pass = new_pass(&self.view);
+    }
+
     /// After an error its chore is still due, so wait a while before asking for the next job.
-    pub async fn run(self, io: &impl Io) -> Result<Prepared> {
+    pub async fn run(mut self, io: &impl Io) -> Result<Prepared> {
+        self.begin_new_pass();
         self.run_round(io, |_| Some(usize::MAX)).await
     }
 
     /// Like `run`, but a write-back asks before each group how many runs of adjacent blocks it may have.
     ///
     /// If its argument is true, `next_runs` may end the round with None. The result then keeps what has been done, and
-    /// [`Writer::resume`](crate::Writer::resume) gives a job for the rest.
+    /// the next write-back of this or a later epoch has the same goal.
     pub async fn run_round(self, io: &impl Io, next_runs: impl Fn(bool) -> Option<usize>) -> Result<Prepared> {
         let view = &self.view;
         let output = Output::new(view.files(io, Purpose::Upkeep), &self.numbers, self.settings);
         let edit = match (self.chore, &view.description().home) {
             (Chore::Merge, _) => merge_layers(&output, view).await,
             (Chore::Clean, _) => clean::clean(&output, view).await,
-            (Chore::WriteBack, Some(home)) => home::write_back(&output, view, home, next_runs).await,
+            (Chore::WriteBack, Some(home)) => home::write_back(&output, view, home, self.pass, next_runs).await,
             (Chore::Fingerprint, Some(home)) => home::fingerprint(&output, view, home).await,
             (Chore::WriteBack | Chore::Fingerprint, None) => unreachable!("only a plain disk has these chores"),
         };
         let edit = output.discard_on_error(edit).await?;
-        Ok(Prepared { rest: edit.is_unfinished.then(|| edited(view, &edit)), edit, ticket: self.ticket })
+        Ok(Prepared { edit, ticket: self.ticket })
     }
-}
-
-fn edited(view: &View, edit: &Edit) -> View {
-    let mut checkpoint = (*view.0.checkpoint).clone();
-    edit.apply(&mut checkpoint);
-    let map = Map::of_layers(&checkpoint.layers, &view.0.map.cache);
-    View(Arc::new(State { checkpoint: checkpoint.into(), map, ..(*view.0).clone() }))
 }
 
 async fn merge_layers<I: Io>(output: &Output<'_, I>, view: &View) -> Result<Edit> {
@@ -133,18 +146,8 @@ async fn merge_layers<I: Io>(output: &Output<'_, I>, view: &View) -> Result<Edit
 }
 
 impl Prepared {
-    /// Whether the home volume now has all that the job's checkpoint holds.
-    pub fn has_written_all_back(&self) -> bool {
-        let is_write_back = matches!(self.edit.finding, Some(Finding::HomeSamples(_)));
-        is_write_back && self.edit.layer.as_ref().is_none_or(|layer| layer.is_at_home)
-    }
-
     pub(crate) fn ticket(&self) -> &Arc<Ticket> {
         &self.ticket
-    }
-
-    pub(crate) fn rest(&self) -> Option<&View> {
-        self.rest.as_ref()
     }
 
     pub(crate) fn apply(&self, checkpoint: &mut Checkpoint) {

@@ -54,13 +54,11 @@ fn plain_disk(codec: Codec) -> Disk {
     disk
 }
 
-fn disks() -> [(&'static str, Codec, Disk); 4] {
+fn disks() -> [(&'static str, Codec, Disk); 3] {
     [
         ("layered", Codec::Raw, layered_disk(Codec::Raw)),
         ("layered-zstd", Codec::Zstd, layered_disk(Codec::Zstd)),
-        // This one lists only two samples of its home volume.
         ("plain", Codec::Raw, plain_disk(Codec::Raw)),
-        ("plain-sampled", Codec::Raw, plain_disk(Codec::Raw)),
     ]
 }
 
@@ -107,7 +105,7 @@ fn the_stored_folders_open_whole() {
 /// Another version of zstd may write other bytes, and that is no change of the format.
 #[test]
 fn the_same_history_still_gives_the_same_bytes() {
-    for (name, _, disk) in disks().into_iter().filter(|(name, codec, _)| *codec == Codec::Raw && *name != "plain") {
+    for (name, _, disk) in disks().into_iter().filter(|(_, codec, _)| *codec == Codec::Raw) {
         let array = stored(name, &disk);
         assert_eq!(array.files(FOLDER), disk.array.files(FOLDER));
         for file in array.files(FOLDER) {

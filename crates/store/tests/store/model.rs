@@ -235,8 +235,7 @@ impl World {
                 match poll(self.writer.commit(&self.io, &prepared), turns) {
                     Some(Ok(_)) => {
                         self.see(format!("{chore:?}"));
-                        let rest = self.writer.resume(&prepared);
-                        rest.map_or(Upkeep::Idle, |job| self.run_job(job))
+                        Upkeep::Idle
                     }
                     Some(Err(Error::Refused(_))) => Upkeep::Idle,
                     Some(Err(_)) | None => Upkeep::Done(chore, prepared),
