@@ -10,7 +10,7 @@ A pass of write-back was all or nothing, and the outside check found two drains 
 
 ## What was chosen
 
-A pass may end a *round* early. It flushes, and commits its layer with the extents that it has not reached left as they are, just as it does for blocks that fail. The stored format is the same.
+A pass may end a *round* early. It flushes, and commits its layer with the extents that it has not reached left as they are, just as it does for blocks that fail.
 
 - **A round lasts about as long as the disk had been owned before it.** So rounds start at 32 runs of blocks and grow, and an owner of long standing has only one.
 - **The next round goes on with the same layer**, which no checkpoint merges meanwhile. It writes only versions that counted when the pass began (S13), and a busy guest can't prolong it.
@@ -40,11 +40,23 @@ Now the epoch before counts if it was the same host's.
 |---|---|
 | The oldest segments first, as on a full array | A segment has up to 16,384 blocks or more, and trims have none. And an empty old segment doesn't show that a drain is done, since its blocks may just have been written again |
 | Each round takes the newest checkpoint | Beside a guest that outruns the write-back, no round would be the last |
-| A pass that outlives its epoch | The checkpoint would have to store the pass's layer and position, the cleaner and merges would have to respect them, and a drain would have to carry its position from owner to owner. It is the way to close the first point below |
+
+## A pass that outlives its epoch
+
+With rounds alone, a new owner's pass took in all that had been written so far, and the drain asked each new owner for all of that too.
+So a drain had no end if the disk kept moving *and* each stay left more than it wrote back. Two facts were missing, and a checkpoint now holds both:
+
+- **The unfinished pass:** its goal, which is a position, and how many layers hold the writes up to there. No later layer is merged with those. Any owner goes on with it, so `Writer::resume` has gone.
+- **How far the volume has got,** as a position. It replaces two of the owner's counters, whose numbers meant nothing in another epoch.
+
+A drain first makes the log durable, which gives a position. It then asks every owner for that same position.
+The cleaner takes a version that has been written over for dead, while the pass may still need it. So a job that drops a segment ends the pass. It runs only if the owner can't write back.
+
+With 500 scattered writes in each stay of 1 s, on 500 ops a second, the drain of the first 3,000 blocks now ends. So does the test on real processes.
+Never merging layers that aren't at home would have needed no new field, but their number has no bound while a fence is awaited.
 
 ## What is still open
 
-- A new owner's pass takes in all that has been written so far. So a drain still has no end if the disk keeps moving *and* each stay leaves more than it writes back.
 - A write-through write takes about 300 ms on an array with a latency of 5 ms, and the shortest round with its commit over 140 ms. A guest that is restarted every 150 ms gets no answer, with or without a backlog. It was a wrong guess that the backlog was the cause.
 - The check's `two_programs` (mount, N = 1, seed 2002), which showed the first problem, still has a drain with no end in twice 90 s. Its disk got 320 attachment commands in 200 s, on a debug build and an overloaded machine. Its stays may be shorter than a takeover and a round, but that was not traced.
 - In `trims_in_turns` (mount, N = 2, seed 2001) the drain now takes 10 s. The `disk release` of that 64 GiB disk, later in the episode, had no end in twice 90 s on the same machine, which was not traced either.
