@@ -15,6 +15,8 @@ const PREAMBLE_BYTES: usize = 80;
 /// A header, one stored block, and the header again.
 const BATCH_BLOCKS: usize = 3;
 pub(crate) const STORED_BLOCK: [u8; BLOCK_BYTES] = [7; BLOCK_BYTES];
+/// The same as a zstd frame.
+pub(crate) const STORED_FRAME: [u8; 11] = [0x28, 0xb5, 0x2f, 0xfd, 0x60, 0, 0x0f, 3, 0x80, 0, 7];
 /// Where the fields of a head have its base.
 const BASE_AT: usize = 49;
 
@@ -38,9 +40,20 @@ fn head_name(fields: &[u8]) -> HeadName {
     format!("h1-0000000007-{}", URL_SAFE_NO_PAD.encode([fields, &check.as_bytes()[..4]].concat())).into()
 }
 
-/// The input is the body of the header that follows a checkpoint. It is also tried as the rest of that segment.
+/// The input is the body of the header that follows a checkpoint. It is also tried as the rest of that segment, and as a
+/// compressed block.
 pub fn segment(input: &[u8]) {
     _ = after_checkpoint(input);
+    _ = as_frame(input);
+}
+
+fn as_frame(frame: &[u8]) -> Result<u64, Error> {
+    let length = postcard::to_stdvec(&(frame.len() as u16)).expect("writing to memory can't fail");
+    let fingerprint = Block::new(&STORED_BLOCK).fingerprint().0;
+    let leaf = [&[0, 1, 1, 0, 2, 0, 0, 63, 0, 4][..], &fingerprint, &[1], &length, &[0, 0, 0, 0x80, 0x60]].concat();
+    let mut log = Vec::new();
+    let position = append(&mut log, &[&[0, 0], &checkpoint(&leaf)[..]].concat());
+    exercise(&[&log, frame].concat(), &leaf[1..], position)
 }
 
 fn after_checkpoint(body: &[u8]) -> Result<u64, Error> {
@@ -79,7 +92,7 @@ pub(crate) fn layer(height_and_root: &[u8]) -> Vec<u8> {
 pub(crate) fn checkpoint(height_and_root: &[u8]) -> Vec<u8> {
     let size = [0x80, 0x80, 0x10];
     let description = [&size[..], &[0, 1, 1, b'v', 1], &size, &[0, 0, 0]].concat();
-    [&[1], &description[..], &[1], &layer(height_and_root), &[1, 1, 0, 0, 0, 0x80, 0x60, 0], &[0, 0, 0, 0]].concat()
+    [&[1], &description[..], &[1], &layer(height_and_root), &[1, 1, 0, 0, 0, 0x80, 0x60, 0], &[0; 6]].concat()
 }
 
 fn checked_position(bytes: &[u8]) -> Position {
@@ -134,6 +147,11 @@ mod tests {
     use super::*;
     use crate::samples;
 
+    #[test]
+    fn the_sample_frame_is_a_sound_block() {
+        assert_eq!(as_frame(&STORED_FRAME), Ok(1));
+    }
+
     /// Otherwise the format has changed, and these targets have not.
     #[test]
     fn the_samples_are_well_formed() {
@@ -143,6 +161,9 @@ mod tests {
             Head::try_from(head_name(&fields)).unwrap();
         }
         samples::map_page().iter().for_each(|sample| assert_eq!(with_root(sample), Ok(1)));
-        assert_eq!(Vec::from_iter(samples::segment().iter().map(|it| after_checkpoint(it))), [Ok(2), Ok(1), Ok(1)]);
+        assert_eq!(
+            Vec::from_iter(samples::segment()[..3].iter().map(|it| after_checkpoint(it))),
+            [Ok(2), Ok(1), Ok(1)]
+        );
     }
 }

@@ -1,6 +1,6 @@
 //! Well-formed inputs, for mutation to start from.
 
-use crate::folder::{STORED_BLOCK, checkpoint, child, layer};
+use crate::folder::{STORED_BLOCK, STORED_FRAME, checkpoint, child, layer};
 use blockpool_array::manifests::Manifest;
 use blockpool_block::{DiskId, DiskRecord, Fingerprint, Image, ImageId, Volume, VolumeId};
 use blockpool_nbd::{Command, ReplyStyle, Request};
@@ -51,10 +51,10 @@ pub fn map_page() -> Vec<Vec<u8>> {
     vec![[&[0], &leaf[..]].concat(), [&[1, 1], &child(4096, &leaf)[..]].concat()]
 }
 
-/// The bodies of a batch, a checkpoint and a rescue.
+/// The bodies of a batch, a checkpoint and a rescue, and a compressed block.
 pub fn segment() -> Vec<Vec<u8>> {
     let batch = [&[0, 2, 3, 0, 4, 1, 1][..], &Fingerprint::of(&STORED_BLOCK).0, &[0]].concat();
-    vec![batch, checkpoint(&map_page()[0]), [&[2, 1], &layer(&map_page()[0])[..], &[0]].concat()]
+    vec![batch, checkpoint(&map_page()[0]), [&[2, 1], &layer(&map_page()[0])[..], &[0]].concat(), STORED_FRAME.into()]
 }
 
 /// Bodies: one boot and four, each with a reader, three steps, and whether it is complete.
