@@ -53,7 +53,7 @@ impl Report {
     pub fn new(setup: &Setup, findings: Findings) -> Report {
         let Setup { scenario, against, backend, conditions, seed, .. } = *setup;
         let is_changed = !setup.settings.is_empty() || conditions.earlier_desktops.is_some();
-        let scaled = setup.scale != Scale::of(scenario) || is_changed;
+        let scaled = setup.scale != Scale::of(scenario) || is_changed || crate::content::is_compressible(seed);
         let has_start = scenario.is_storm() || matches!(scenario, Scenario::Workday | Scenario::Stream);
         let (start, vary) = (has_start.then_some(conditions.start), conditions.vary);
         let index = Some(coverage(setup));

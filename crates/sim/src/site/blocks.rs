@@ -2,7 +2,7 @@
 //!
 //! Built with `--cfg compact_blocks`, such blocks take no hashing and hardly any memory. The tests use real ones.
 
-use blockpool_block::Block;
+use blockpool_block::{BLOCK_BYTES, Block};
 use blockpool_workload::content::Pattern;
 use blockpool_workload::ledger::{SECTOR_BYTES, SECTORS};
 
@@ -40,6 +40,8 @@ pub fn patterns(block: &Block) -> Option<[Pattern; SECTORS]> {
 #[derive(Clone)]
 pub enum Packed {
     Pattern(Pattern),
+    /// Eight bytes, and how often they are repeated.
+    Runs(Box<[([u8; 8], u16)]>),
     Other(Box<Block>),
 }
 
@@ -51,9 +53,18 @@ impl Packed {
         }
     }
 
+    pub fn of_bytes(bytes: &[u8; BLOCK_BYTES]) -> Packed {
+        Packed::Runs(bytes.as_chunks().0.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as u16)).collect())
+    }
+
     pub fn unpack(&self) -> Block {
         match self {
             Packed::Pattern(pattern) => block(*pattern),
+            Packed::Runs(_) => {
+                let mut bytes = Vec::new();
+                self.append_to(&mut bytes);
+                Block::split(&bytes).remove(0)
+            }
             Packed::Other(whole) => Block::clone(whole),
         }
     }
@@ -63,6 +74,7 @@ impl Packed {
         let mut append = |patterns: [Pattern; SECTORS]| bytes.extend_from_slice(patterns.map(sector).as_flattened());
         match self {
             Packed::Pattern(pattern) => append([*pattern; SECTORS]),
+            Packed::Runs(runs) => runs.iter().for_each(|(word, count)| bytes.extend(word.repeat((*count).into()))),
             Packed::Other(whole) => match patterns(whole) {
                 Some(patterns) => append(patterns),
                 None => bytes.extend_from_slice(&whole[..]),

@@ -63,16 +63,16 @@ impl Folders {
     }
 }
 
-/// Nothing is compressed, so the bytes between two guests' blocks fill whole blocks.
 fn write(file: &mut Vec<Packed>, offset: u64, payload: Vec<Payload>) {
+    // All of the guests' blocks are compressed or none, so the bytes between two raw ones fill whole blocks.
     let runs = payload.chunk_by(|one, next| matches!((one, next), (Payload::Bytes(_), Payload::Bytes(_))));
     let blocks = runs.flat_map(|run| match run {
-        [Payload::Block(block)] => vec![block.clone()],
-        _ => Block::split(&Payload::join(run)),
+        [Payload::Block(block)] => vec![Packed::new(block.clone())],
+        _ => Payload::join(run).as_chunks().0.iter().map(Packed::of_bytes).collect(),
     });
     for (index, block) in (offset as usize / BLOCK_BYTES..).zip(blocks) {
         file.resize_with(file.len().max(index), || Packed::new(Block::ZERO));
-        file.splice(index..file.len().min(index + 1), [Packed::new(block)]);
+        file.splice(index..file.len().min(index + 1), [block]);
     }
 }
 

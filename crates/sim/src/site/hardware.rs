@@ -9,6 +9,8 @@ pub const SOCKET_TIME: Nanos = 50 * MICROSECOND;
 /// From a guest's connecting until the daemon knows its disk, apart from one call to etcd. An attach takes as long to
 /// reach its daemon.
 pub const HANDSHAKE_TIME: Nanos = 500 * MICROSECOND;
+/// Compressing 1 MiB. The model has a thread for each.
+pub const COMPUTE_TIME: Nanos = 4_000 * MICROSECOND;
 /// What etcd takes to commit, apart from the network.
 pub const ETCD_TIME: Nanos = 2 * MILLISECOND;
 /// From a host's death until etcd has dropped it from the membership.

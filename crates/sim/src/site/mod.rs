@@ -21,7 +21,9 @@ use blockpool_disk::{
 use blockpool_host::{Config, Export, Host, Input, Message, Output, Status};
 use blockpool_store::{Codec, Settings};
 use folders::{Folders, Offline};
-use hardware::{Cost, Direction, ETCD_TIME, Hardware, LEASE_TIME, Links, Network, SOCKET_TIME, Stream, Thread};
+use hardware::{
+    COMPUTE_TIME, Cost, Direction, ETCD_TIME, Hardware, LEASE_TIME, Links, Network, SOCKET_TIME, Stream, Thread,
+};
 use std::collections::VecDeque;
 use std::time::Duration;
 use volumes::Volumes;
@@ -40,6 +42,13 @@ pub struct Setup {
     pub seed: u64,
     /// Chooses the hosts' own seeds and each message's delay, as any change to the hosts' code would.
     pub shuffle: u64,
+}
+
+impl Setup {
+    /// The patterns that stand for the lab's content would compress even where that doesn't.
+    fn codec(&self) -> Codec {
+        if blockpool_workload::content::is_compressible(self.seed) { Codec::Zstd } else { Codec::Raw }
+    }
 }
 
 /// What the site's user has to see. `A` is the user's own alarms.
@@ -423,8 +432,7 @@ impl<A> Site<A> {
             seed: self.random.next_u64(),
             time_of_day: Duration::from_nanos(self.now + 100 * SECOND),
             log_interval: blockpool_disk::USUAL_LOG_INTERVAL,
-            // The lab's content doesn't compress, and the patterns that stand for it here would.
-            store: Settings { codec: Codec::Raw, ..Settings::default() },
+            store: Settings { codec: self.setup.codec(), ..Settings::default() },
         };
         let host = Host::new(config, Time { nanos: self.now });
         server.process = Some(Process { id, host, timer: Timer::UNSET, members: Vec::new(), counted: 0 });
@@ -523,6 +531,11 @@ impl<A> Site<A> {
                 }));
                 let at = server.driver.work(now, Cost::CLIENT.of(0)) + SOCKET_TIME;
                 self.events.push(at, Event::Notice(Notice::Finished { tag, result }));
+            }
+            Output::Compute { tag, work } => {
+                work.run();
+                let input = Input::Computed { tag };
+                self.events.push(now + COMPUTE_TIME, Event::Input { to: from, input, cost: Cost::EVENT.of(0) });
             }
             Output::CancelRead { .. } => {}
             other => self.notices.push_back(Notice::Unexpected(format!("{from:?} gave {other:?}"))),
