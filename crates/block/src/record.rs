@@ -17,7 +17,7 @@ pub struct DiskRecord {
     pub origin: Option<Image>,
     /// Only a plain disk has one. It has the disk's name.
     pub home: Option<Volume>,
-    /// The image that its next reset takes it to, if that is not its origin.
+    /// The image of a reset that has been asked for, and is not known to have been done. The next reset goes to it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_origin: Option<Image>,
     /// The other images that its folder may need: those of its snapshots, and of resets that may be under way.

@@ -308,6 +308,10 @@ impl Driver {
             Event::FirstBlock(disk, head, asker) => {
                 self.errands.read_first_block(disk, *head, asker).into_iter().for_each(|input| self.tell_host(input));
             }
+            Event::HangUp(token, operator) => {
+                self.clients.hang_up_on(token);
+                _ = operator.send(());
+            }
             Event::HasClient(token, operator) => drop(operator.send(self.clients.has_client(token))),
             Event::Warm(image, operator) => {
                 self.tell_host(Input::Warm(image));

@@ -105,6 +105,9 @@ impl Handshakes {
             Question::HasClient(token) => {
                 self.mailbox.ask(|operator| Event::HasClient(token, operator)).await.map(Answer::HasClient)
             }
+            Question::HangUp(token) => {
+                self.mailbox.ask(|operator| Event::HangUp(token, operator)).await.map(|()| Answer::Noted)
+            }
             Question::FirstBlock(disk) => self.first_block(disk).await.map(Answer::FirstBlock),
             Question::Warm(image) => {
                 self.mailbox.ask(|operator| Event::Warm(image, operator)).await.map(|()| Answer::Noted)

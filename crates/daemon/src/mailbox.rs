@@ -44,6 +44,7 @@ pub enum Event {
     KnownHead(DiskId, oneshot::Sender<Option<Head>>),
     /// Whether this token has a connection whose client is still there.
     HasClient(Token, oneshot::Sender<bool>),
+    HangUp(Token, oneshot::Sender<()>),
     FirstBlock(DiskId, Box<Head>, BlockAsker),
     Warm(Image, oneshot::Sender<()>),
     ImageChecked(Image, oneshot::Sender<()>),

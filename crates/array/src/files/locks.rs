@@ -15,6 +15,8 @@ const FORBIDS: i64 = 200;
 const READING: i64 = 0;
 const WRITING: i64 = 1;
 const RESIZING: i64 = 3;
+/// A byte that QEMU doesn't use.
+const GROWING: i64 = 300;
 
 /// Keeps QEMU from changing a file, until this and the file are both dropped.
 pub struct FileLock {
@@ -40,6 +42,12 @@ impl FileLock {
         }
         Ok(FileLock { _file: file.try_clone()? })
     }
+}
+
+/// Lasts until the file is closed.
+pub(super) fn take_turn_to_grow(file: &File) -> io::Result<()> {
+    let taken = fcntl(file, FcntlArg::F_OFD_SETLK(&one_byte(libc::F_WRLCK, GROWING)));
+    taken.map(drop).map_err(|error| io::Error::other(format!("another command may be growing it ({error})")))
 }
 
 fn one_byte(kind: libc::c_int, byte: i64) -> libc::flock {

@@ -72,6 +72,8 @@ pub enum Command {
         folder: String,
         after: String,
     },
+    /// To at least this size.
+    Grow(Volume),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -142,6 +142,10 @@ impl StandIn {
         self.command(Command::Create(volume.clone())).await.map(drop)
     }
 
+    pub async fn grow(&self, volume: &Volume, size_bytes: u64) -> Result<(), Error> {
+        self.command(Command::Grow(Volume { size_bytes, ..volume.clone() })).await.map(drop)
+    }
+
     /// The stand-in can't give a volume a second name, so it makes a clone.
     pub async fn set_aside(&self, volume: &Volume, aside: &str) -> Result<(), Error> {
         let aside = Volume::new(aside, VolumeId(rand::random()), volume.size_bytes);

@@ -496,6 +496,22 @@ pub enum DiskCommand {
         /// The new setting
         switch: Switch,
     },
+    /// Make a disk larger, also while it is in use
+    ///
+    /// The new part reads as zeros. A plain disk's volume grows with it, but a LUN must be grown on the array first. NBD
+    /// tells a client the size only when it connects. For a running VM of libvirt, use `blockpool libvirt resize`.
+    Resize {
+        /// The disk's name
+        name: String,
+        /// The new size, such as 80G. It is rounded up to whole sectors
+        #[arg(long, value_parser = crate::commands::parse_size)]
+        size: u64,
+        /// Then hang up on the disk's writer, so that it connects again and learns the size
+        // Lets QEMU's `block_resize` work with no restart. Off, since a client without `reconnect-delay` gets errors. Use
+        // it for a running QEMU that has that option (journal/growing-disks.md).
+        #[arg(long)]
+        reconnect: bool,
+    },
     /// Drain a disk, forget it, and leave a raw volume that holds all of it; refused while it is attached
     ///
     /// A plain disk's volume is read through and checked first. A layered disk is copied into a new volume, which takes

@@ -50,7 +50,10 @@ impl Operator {
                 *hold = Hold::Folder(image);
             }
         }
-        let record = follow_folder(record, &description);
+        let mut record = follow_folder(record, &description);
+        if finished.is_some() && !record.holds.iter().any(|hold| matches!(hold, Hold::Reset { .. })) {
+            record.next_origin.take_if(|next| description.origin.as_ref().is_some_and(|origin| origin.id == next.id));
+        }
         Ok(Reading { stored, description, record })
     }
 
@@ -98,11 +101,10 @@ pub(super) fn follow_folder(record: DiskRecord, description: &Description) -> Di
     });
     let is_origin = |image| origin.as_ref().is_some_and(|origin| origin.id == image);
     let mut holds = Vec::from_iter(record.holds.iter().copied().filter(|hold| matches!(hold, Hold::Reset { .. })));
-    let next_origin = record.next_origin.clone().filter(|next| !is_origin(next.id));
     let needed = BTreeSet::from_iter(description.images().map(|image| image.id));
     holds.extend(needed.into_iter().filter(|image| !is_origin(*image)).map(Hold::Folder));
     // A recovery may have given the volume another name than the folder knows.
     let grown = record.home.clone().zip(description.home.as_ref());
     let home = grown.map(|(volume, now)| Volume { size_bytes: now.volume.size_bytes, ..volume });
-    DiskRecord { size_bytes: description.size_bytes, origin, home, next_origin, holds, ..record }
+    DiskRecord { size_bytes: description.size_bytes, origin, home, holds, ..record }
 }

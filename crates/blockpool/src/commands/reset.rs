@@ -4,7 +4,7 @@ use super::attach::IfAttached;
 use super::records::Reading;
 use super::{Operator, first_failure, notice};
 use anyhow::{Result, bail, ensure};
-use blockpool_block::{DiskRecord, Hold, Image};
+use blockpool_block::{Attachments, DiskRecord, Hold, Image, Token};
 use blockpool_disk::Head;
 use blockpool_store::Change;
 use futures::{StreamExt, stream};
@@ -22,8 +22,9 @@ pub enum Selection {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Reset {
     Now,
-    /// Its record only notes the image, if one is given.
+    /// Its record only notes the image.
     Later,
+    Never,
 }
 
 impl Operator {
@@ -37,7 +38,7 @@ impl Operator {
             self.prepare_for_clones(image).await;
         }
         let reset = async |disk: &DiskRecord| {
-            let judge = async |head: &Head| match self.ensure_unused(disk, head, if_attached).await {
+            let judge = async |head: &Head, _: &DiskRecord| match self.ensure_unused(disk, head, if_attached).await {
                 Ok(()) => Ok(Reset::Now),
                 Err(_) if head.switches.auto_reset && image.is_some() => Ok(Reset::Later),
                 Err(in_use) => Err(in_use),
@@ -58,6 +59,50 @@ impl Operator {
         first_failure(results.into_iter().map(|result| result.map(drop)).collect())
     }
 
+    /// Ends the token of a VM that has shut down, by a reset if the disk has auto-reset. That is left out if another has
+    /// had the disk since or is about to get it, so this may be late or repeated.
+    pub async fn end_after_shutdown(&self, name: &str, token: Token) -> Result<()> {
+        let is_due = async |Head { attachments, .. }: &Head, record: &DiskRecord| {
+            // An earlier try may have got as far as removing the attachments.
+            let is_last = attachments.last_writer.map_or(record.next_origin.is_some(), |writer| writer == token);
+            Ok(is_last && attachments.iter().all(|it| it.token == token))
+        };
+        if self.auto_reset(name, is_due).await? { Ok(()) } else { self.retire_token(name, token).await }
+    }
+
+    /// For a VM that boots. It resets a disk with auto-reset if that is still owed, or if the VM `has_run` on it since the
+    /// last reset.
+    pub async fn reset_before_start(&self, name: &str, has_run: impl Fn(&Attachments) -> bool) -> Result<()> {
+        let is_due = async |head: &Head, record: &DiskRecord| {
+            if record.next_origin.is_none() && !has_run(&head.attachments) {
+                return Ok(false);
+            }
+            self.ensure_unused(record, head, IfAttached::Proceed).await.map(|()| true)
+        };
+        self.auto_reset(name, is_due).await.map(drop)
+    }
+
+    /// For a disk whose VM has ended without a word to its manager, and whose attachments can't show that any more.
+    pub(super) async fn owe_auto_reset(&self, disk: &DiskRecord) -> Result<()> {
+        let judge = async |head: &Head, record: &DiskRecord| {
+            Ok(if has_auto_reset(head, record) { Reset::Later } else { Reset::Never })
+        };
+        self.reset(disk, None, judge).await.map(drop)
+    }
+
+    /// Whether it has reset the disk.
+    async fn auto_reset(&self, name: &str, is_due: impl AsyncFn(&Head, &DiskRecord) -> Result<bool>) -> Result<bool> {
+        let disk = self.disk(name).await?;
+        // For all other disks this asks no host.
+        if !self.contacts.witnessed_head(disk.id).await?.is_some_and(|head| has_auto_reset(&head, &disk)) {
+            return Ok(false);
+        }
+        let judge = async |head: &Head, record: &DiskRecord| {
+            Ok(if has_auto_reset(head, record) && is_due(head, record).await? { Reset::Now } else { Reset::Never })
+        };
+        Ok(self.reset(&disk, None, judge).await? == Reset::Now)
+    }
+
     async fn selected(&self, selection: &Selection) -> Result<Vec<DiskRecord>> {
         let image = match selection {
             Selection::Named(names) if names.is_empty() => bail!("name the disks to reset"),
@@ -74,17 +119,19 @@ impl Operator {
         &self,
         disk: &DiskRecord,
         to: Option<&Image>,
-        judge: impl AsyncFn(&Head) -> Result<Reset>,
+        judge: impl AsyncFn(&Head, &DiskRecord) -> Result<Reset>,
     ) -> Result<Reset> {
         loop {
             // This comes before the record, which therefore shows the image of any reset that this head has begun.
             let head = self.head(disk).await?;
             let Reading { stored, mut record, .. } = self.read_disk(disk, None).await?;
+            let verdict = judge(&head, &record).await?;
+            if verdict == Reset::Never {
+                return Ok(verdict);
+            }
             let image = ensure_can_be_reset(&record, to)?.clone();
-            let verdict = judge(&head).await?;
             let added = record.images().all(|held| held != image.id).then_some(&image);
-            record.next_origin =
-                Some(image.clone()).filter(|_| record.origin.as_ref().is_none_or(|it| it.id != image.id));
+            record.next_origin = Some(image.clone());
             let hold = Hold::Reset { image: image.id, seen: head.attachments_since };
             if verdict == Reset::Now && !record.holds.contains(&hold) {
                 record.holds.push(hold);
@@ -100,6 +147,10 @@ impl Operator {
             }
         }
     }
+}
+
+fn has_auto_reset(head: &Head, disk: &DiskRecord) -> bool {
+    head.switches.auto_reset && ensure_can_be_reset(disk, None).is_ok()
 }
 
 /// Gives the image that a reset takes the disk to.

@@ -16,11 +16,12 @@ use blockpool_block::{Attachments, Token};
 use futures::future::{join_all, try_join_all};
 use rustix::time::{ClockId, clock_gettime};
 use std::time::Duration;
+use tokio::time::timeout;
 
 /// `prepare` follows within milliseconds, unless other hooks are slow. An offline migration has none.
 const MIGRATION_PREPARED_WITHIN: Duration = Duration::from_secs(30);
-/// The first version whose `release` says why the VM has ended.
-const FIRST_WITH_REASONS: (u32, u32) = (10, 5);
+/// libvirt must get an answer, as it does from an attach.
+const RESET_WITHIN: Duration = Duration::from_secs(60);
 
 enum Arrival {
     Start,
@@ -31,7 +32,7 @@ enum Arrival {
 /// Gives the XML without the source's stamp, so that it never passes for the destination's.
 pub fn announce_migration(site: &Site, domain: &Domain, xml: &str) -> Result<Option<String>> {
     ensure!(
-        virsh::version().is_none_or(|version| version >= FIRST_WITH_REASONS),
+        virsh::gives_reasons(),
         "libvirt before 10.5 doesn't tell its hooks that a VM has migrated, so the disks would never be handed over; \
          upgrade libvirt on both hosts, or stop the VM and start it here"
     );
@@ -55,6 +56,9 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted]) -> Result<
     // Every disk is judged before the first is attached, so that such a refusal changes nothing.
     let modes = try_join_all(wanted.iter().map(|wanted| arrival.mode(&operator, wanted))).await?;
     let attach = async |(wanted, mode): (&Wanted, AttachMode)| {
+        if let Arrival::Start = arrival {
+            catch_up_on_reset(&operator, wanted).await?;
+        }
         let token = site.attach(&operator, &wanted.disk, &wanted.name, mode).await?;
         site.ledger.hold(vm, &Held { disk: wanted.disk.clone(), token })
     };
@@ -68,6 +72,16 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted]) -> Result<
         log(&format!("{error:#}"));
     }
     prepared
+}
+
+async fn catch_up_on_reset(operator: &Operator, Wanted { disk, name, .. }: &Wanted) -> Result<()> {
+    let name = name.parse().ok();
+    // This VM has died with its host, or libvirt has not said whether it was shut down or saved.
+    let has_run = |attachments: &Attachments| {
+        attachments.iter().any(|it| it.name == name) || attachments.last_writer.is_some() && !virsh::gives_reasons()
+    };
+    let reset = timeout(RESET_WITHIN, operator.reset_before_start(disk, has_run)).await;
+    reset.unwrap_or_else(|elapsed| Err(elapsed.into())).with_context(|| format!("can't start on disk {disk}"))
 }
 
 /// After a restart of libvirt, for a VM that has not got its stamp.

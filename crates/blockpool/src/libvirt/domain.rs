@@ -28,6 +28,10 @@ pub struct Source {
     pub disk: String,
     pub access: Access,
     pub layer: Layer,
+    /// The name in the VM of the device that reads it directly.
+    pub target: Option<String>,
+    /// QEMU holds requests while the connection is broken.
+    pub reconnects: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,7 +74,10 @@ impl Source {
             Some((disk, name)) => (disk, name.parse::<AttachmentName>().ok().map(|_| Access::Named(name.into()))?),
         };
         let layer = Layer::of(node.parent_element()?);
-        Some(Source { socket: host.attribute("socket")?.into(), disk: disk.into(), access, layer })
+        let target = child(node.parent_element()?, "target").and_then(|it| it.attribute("dev")).map(Into::into);
+        let reconnects =
+            child(node, "reconnect").and_then(|it| it.attribute("delay")).is_some_and(|delay| delay != "0");
+        Some(Source { socket: host.attribute("socket")?.into(), disk: disk.into(), access, layer, target, reconnects })
     }
 }
 
@@ -141,8 +148,14 @@ mod tests {
             ("gold", Access::Plain, Layer::ReadOnly),
             ("cd", Access::Plain, Layer::ReadOnly),
         ];
-        let expected =
-            expected.map(|(disk, access, layer)| Source { socket: "/a&b".into(), disk: disk.into(), access, layer });
+        let expected = expected.map(|(disk, access, layer)| Source {
+            socket: "/a&b".into(),
+            disk: disk.into(),
+            access,
+            layer,
+            target: None,
+            reconnects: false,
+        });
         assert_eq!(Domain::parse(&xml).unwrap().sources, expected);
     }
 

@@ -9,6 +9,7 @@ mod domain;
 mod hook;
 mod notes;
 mod plug;
+mod resize;
 mod stamp;
 mod virsh;
 mod wanted;
@@ -39,6 +40,18 @@ pub enum Command {
         #[arg(long)]
         persistent: bool,
     },
+    /// Make a disk larger, and show that to the VM that is running on it on this host
+    ///
+    /// The VM is paused for a moment. The guest must then grow its partition and its file system.
+    Resize {
+        /// The VM's name or UUID
+        vm: String,
+        /// The disk's name
+        disk: String,
+        /// The new size, such as 80G
+        #[arg(long, value_parser = crate::commands::parse_size)]
+        size: u64,
+    },
     /// Answer a call of libvirt's QEMU hook, with the VM's XML on standard input
     #[command(hide = true)]
     Hook { vm: String, operation: String, phase: String, reason: String },
@@ -63,6 +76,7 @@ impl Command {
             Command::Xml(disk) => return disk_xml::xml(config, &disk).await.map(Some),
             Command::Hook { operation, reason, .. } => return hook::hook(config, &operation, &reason).await,
             Command::Plug { vm, disk, persistent } => plug::plug(config, &vm, &disk, persistent).await?,
+            Command::Resize { vm, disk, size } => resize::resize(config, &vm, &disk, size).await?,
             Command::Watch { vm, incoming, overlays } => logged(watch::watch(config, &vm, incoming, &overlays).await)?,
             Command::Retry => logged(ending::retry(config, Manager::Libvirt).await)?,
         }

@@ -1,8 +1,9 @@
-//! Calls to this machine's libvirt. Only `version` may be made from the hook itself.
+//! Calls to this machine's libvirt. Only `gives_reasons` may be made from the hook itself.
 
 use super::domain::Uuid;
 use super::stamp::NAMESPACE;
 use std::io::{self, Write};
+use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
 #[derive(Debug, thiserror::Error)]
@@ -13,7 +14,7 @@ pub enum VirshError {
     Failed(String),
 }
 
-pub fn version() -> Option<(u32, u32)> {
+fn version() -> Option<(u32, u32)> {
     let text = run(&["--version"], "").ok()?;
     let mut numbers = text.split('.').map(|number| number.parse().ok());
     numbers.next()?.zip(numbers.next()?)
@@ -48,9 +49,33 @@ pub fn attach_device(vm: &Uuid, xml: &str, is_persistent: bool) -> Result<(), Vi
     run(&["attach-device", scope, "--domain", &vm.to_string(), "--file", "/dev/stdin"], xml).map(drop)
 }
 
+pub fn live_xml(vm: &Uuid) -> Result<String, VirshError> {
+    run(&["dumpxml", "--domain", &vm.to_string()], "")
+}
+
+/// QEMU flushes when it pauses a VM. One virsh does both steps, so the VM goes on even if this process is killed.
+pub fn flush_disks(vm: &Uuid) -> Result<(), VirshError> {
+    if !state(vm)?.starts_with("running") {
+        return Ok(());
+    }
+    run(&[&format!("suspend --domain {vm}; resume --domain {vm}")], "").map(drop)
+}
+
+pub fn block_resize(vm: &Uuid, target: &str, size_bytes: u64) -> Result<(), VirshError> {
+    run(&["blockresize", "--domain", &vm.to_string(), "--path", target, "--size", &format!("{size_bytes}B")], "")
+        .map(drop)
+}
+
+/// Before 10.5 the hook is not told why a VM has ended.
+pub fn gives_reasons() -> bool {
+    version().is_none_or(|version| version >= (10, 5))
+}
+
 fn run(words: &[&str], input: &str) -> Result<String, VirshError> {
     let mut command = Command::new("virsh");
     command.args(["--connect", "qemu:///system"]).args(words).env("LC_ALL", "C");
+    // Ctrl-C must not end it between two steps.
+    command.process_group(0);
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
     // If it has ended without reading, it says why.
     _ = child.stdin.take().map(|mut stdin| stdin.write_all(input.as_bytes()));

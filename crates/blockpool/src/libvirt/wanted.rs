@@ -33,7 +33,7 @@ impl Site {
     }
 
     /// Also by another path, such as one through /var/run, and while the daemon is stopped.
-    fn listens_at(&self, socket: &Path) -> bool {
+    pub fn listens_at(&self, socket: &Path) -> bool {
         let resolved = |path: &Path| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
         socket == self.socket || resolved(socket).is_some_and(|socket| Some(socket) == resolved(&self.socket))
     }

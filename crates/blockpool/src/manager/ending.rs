@@ -75,7 +75,7 @@ async fn within(limit: Duration, work: impl Future<Output = Result<()>>) -> Resu
 async fn take(operator: &Operator, step: Step, Held { disk, token }: &Held) -> Result<()> {
     let taken = match step {
         Step::Detach => operator.detach(disk, *token).await,
-        Step::Retire => operator.retire_token(disk, *token).await,
+        Step::Retire => operator.end_after_shutdown(disk, *token).await,
         Step::Handover => operator.handover(disk, Handover::From(*token)).await,
     };
     // Nothing is owed to a disk that has been deleted.

@@ -28,6 +28,7 @@ pub struct Held {
 pub enum Step {
     Detach,
     /// A snapshot of the memory has the same stamp as a save, so a VM that was not saved must spoil that stamp.
+    /// This also resets a disk that has auto-reset.
     Retire,
     Handover,
 }

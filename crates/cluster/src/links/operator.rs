@@ -62,6 +62,8 @@ pub enum Question {
     /// A VM is about to ask for this disk by its name, which must work even if etcd has failed by then.
     Expect(Box<DiskRecord>),
     HasClient(Token),
+    /// Close the token's connections, so that its client makes a new handshake.
+    HangUp(Token),
     /// As a reader would get it. It waits for as long as the disk does.
     FirstBlock(DiskId),
     /// Start loading the image's boot trace into the pool of this host's cell.
@@ -133,6 +135,11 @@ impl HostClient {
     pub async fn has_client(&self, token: Token) -> io::Result<bool> {
         let Answer::HasClient(has) = self.ask(Question::HasClient(token)).await? else { return Err(wrong_answer()) };
         Ok(has)
+    }
+
+    pub async fn hang_up_on(&self, token: Token) -> io::Result<()> {
+        let Answer::Noted = self.ask(Question::HangUp(token)).await? else { return Err(wrong_answer()) };
+        Ok(())
     }
 
     pub async fn first_block(&self, disk: DiskId) -> io::Result<Option<Vec<u8>>> {

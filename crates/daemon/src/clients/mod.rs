@@ -197,6 +197,10 @@ impl Clients {
         }
     }
 
+    pub fn hang_up_on(&mut self, token: Token) {
+        Vec::from_iter(connections_of(&self.by_token, token)).into_iter().for_each(|id| self.close(id));
+    }
+
     pub fn close_all(&mut self) {
         self.connections.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.close(id));
     }

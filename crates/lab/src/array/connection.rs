@@ -72,7 +72,7 @@ impl Exports for Visitor {
             return Ok((info(0), Export::Folders));
         }
         let volume = self.array.volumes.get(name).map_err(|error| error.to_string())?;
-        Ok((info(volume.size_bytes), Export::Volume(volume)))
+        Ok((info(volume.size_bytes()), Export::Volume(volume)))
     }
 
     async fn extension(&mut self, code: u32, data: &[u8]) -> Option<Result<Vec<u8>, String>> {
@@ -95,8 +95,8 @@ impl Visitor {
     /// Sessions queue like any request. Managing volumes is free.
     async fn answer(&mut self, command: command::Command) -> Answer {
         use command::Command::{
-            AddManifest, Adopt, Clone, Create, Delete, Fence, Join, ListNotices, NextData, OpenSession, PostNotice,
-            PrepareManifest, ReadManifest, ReadMarker, Release, RemoveManifest, RemoveNotice, WriteMarker,
+            AddManifest, Adopt, Clone, Create, Delete, Fence, Grow, Join, ListNotices, NextData, OpenSession,
+            PostNotice, PrepareManifest, ReadManifest, ReadMarker, Release, RemoveManifest, RemoveNotice, WriteMarker,
         };
         let Array { volumes, notices, sessions, budget, meter, .. } = &*self.array;
         if matches!(command, OpenSession | Fence(_)) {
@@ -113,6 +113,7 @@ impl Visitor {
             RemoveNotice { folder, name } => notices.remove(&folder, &name)?,
             ListNotices { folder, after } => return notices.page(&folder, &after).map(Reply::Notices),
             Create(volume) => volumes.create(&volume.name, Some(volume.id), volume.size_bytes, Base::Zeros)?,
+            Grow(volume) => volumes.grow(&command::export_name(volume.id), volume.size_bytes)?,
             Clone { volume, from } => {
                 let source = command::export_name(from.id);
                 volumes.get(&source).map_err(|_| Error::Gone(from.to_string()))?;

@@ -97,7 +97,7 @@ impl Layer {
             let (within, beyond) = out.split_at_mut(self.bytes_within(block, BLOCK_BYTES));
             self.file.read_exact_at(within, block * BLOCK)?;
             beyond.fill(0);
-        } else if let Some(parent) = &self.parent {
+        } else if let Some(parent) = self.parent.as_ref().filter(|parent| block * BLOCK < parent.header.size_bytes) {
             return parent.read(block, out);
         } else if let Base::Generated { seed, index } = self.header.base {
             let image = Image::new(seed, index);

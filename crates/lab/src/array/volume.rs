@@ -98,6 +98,14 @@ impl Volume {
         Ok(())
     }
 
+    pub fn grow(&mut self, size_bytes: u64) -> io::Result<()> {
+        if size_bytes > self.top.header.size_bytes {
+            let header = Header { size_bytes, base: Base::Layer(self.top.id) };
+            self.top = self.shelf.add_layer(&self.name, header, Some(self.top.clone()))?;
+        }
+        Ok(())
+    }
+
     /// The blocks written since the volume was created, or cloned, or last had a clone made of it.
     pub fn written(&self) -> RoaringTreemap {
         self.top.written() | self.cache.keys().collect::<RoaringTreemap>()

@@ -29,7 +29,6 @@ pub struct Shelf {
 
 /// A volume as its connections see it.
 pub struct Shared {
-    pub size_bytes: u64,
     /// By which faults name it.
     pub path: PathBuf,
     volume: RwLock<Option<Volume>>,
@@ -75,8 +74,12 @@ impl Shelf {
 
 impl Shared {
     fn new(volume: Volume) -> Arc<Shared> {
-        let size_bytes = volume.top.header.size_bytes;
-        Arc::new(Shared { size_bytes, path: volume.path(), volume: RwLock::new(Some(volume)), deleted: SetOnce::new() })
+        Arc::new(Shared { path: volume.path(), volume: RwLock::new(Some(volume)), deleted: SetOnce::new() })
+    }
+
+    /// Zero once it is deleted.
+    pub fn size_bytes(&self) -> u64 {
+        self.view(|volume| Ok(volume.top.header.size_bytes)).unwrap_or(0)
     }
 
     pub fn view<T>(&self, view: impl FnOnce(&Volume) -> io::Result<T>) -> io::Result<T> {
@@ -186,10 +189,13 @@ impl Volumes {
     }
 
     pub fn create(&self, name: &str, id: Option<VolumeId>, size_bytes: u64, base: Base) -> Result<(), Error> {
-        if size_bytes > MAX_VOLUME_BYTES {
-            return Err(Error::Failed("the stand-in array's volumes hold at most 8 TiB".into()));
-        }
+        check_size(size_bytes)?;
         self.add(name, id, Header { size_bytes, base }, None)
+    }
+
+    pub fn grow(&self, export: &str, size_bytes: u64) -> Result<(), Error> {
+        check_size(size_bytes)?;
+        self.get(export)?.change(|volume| volume.grow(size_bytes)).map_err(failed)
     }
 
     pub fn clone_volume(&self, name: &str, id: Option<VolumeId>, from: &str) -> Result<(), Error> {
@@ -200,7 +206,7 @@ impl Volumes {
     /// Gives the volume's size, and its other identities.
     pub fn adopt(&self, name: &str, id: VolumeId) -> Result<(u64, Vec<VolumeId>), Error> {
         let mut catalog = self.catalog();
-        let size_bytes = catalog.by_name.get(name).ok_or_else(|| Error::NotFound(name.into()))?.size_bytes;
+        let size_bytes = catalog.by_name.get(name).ok_or_else(|| Error::NotFound(name.into()))?.size_bytes();
         let others = catalog.identities_of(name);
         self.identify(&mut catalog, name, id)?;
         Ok((size_bytes, others))
@@ -271,6 +277,13 @@ impl Catalog {
 
 fn identity(link: &Path) -> Option<VolumeId> {
     command::identity_in(link.file_name()?.to_str()?.strip_prefix('.')?)
+}
+
+fn check_size(size_bytes: u64) -> Result<(), Error> {
+    if size_bytes > MAX_VOLUME_BYTES {
+        return Err(Error::Failed("the stand-in array's volumes hold at most 8 TiB".into()));
+    }
+    Ok(())
 }
 
 fn layer_id(path: &Path) -> Option<u64> {

@@ -73,7 +73,7 @@ impl OpenFile {
 
     pub fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         match &self.generated {
-            Some(volume) if offset + bytes.len() as u64 > volume.size_bytes => Err(rustix::io::Errno::FBIG.into()),
+            Some(volume) if offset + bytes.len() as u64 > volume.size_bytes() => Err(rustix::io::Errno::FBIG.into()),
             Some(volume) => volume.change(|volume| volume.write(offset, bytes)),
             None => match &self.patterns {
                 Some(patterns) => patterns.write(&self.file, offset, bytes),
@@ -102,7 +102,7 @@ impl OpenFile {
     pub fn allocate(&self, mode: FallocateFlags, offset: u64, length: u64) -> io::Result<()> {
         match &self.generated {
             Some(volume) if mode.intersects(FallocateFlags::PUNCH_HOLE | FallocateFlags::ZERO_RANGE) => {
-                let length = length.min(volume.size_bytes.saturating_sub(offset));
+                let length = length.min(volume.size_bytes().saturating_sub(offset));
                 volume.change(|volume| volume.zero(offset, length))
             }
             Some(_) => Ok(()),
@@ -113,8 +113,8 @@ impl OpenFile {
     pub fn seek(&self, whence: Whence, offset: u64) -> Result<u64, Errno> {
         let to_data = matches!(whence, Whence::Data);
         match &self.generated {
-            Some(volume) if offset >= volume.size_bytes => Err(Errno::ENXIO),
-            Some(volume) => Ok(if to_data { offset } else { volume.size_bytes }),
+            Some(volume) if offset >= volume.size_bytes() => Err(Errno::ENXIO),
+            Some(volume) => Ok(if to_data { offset } else { volume.size_bytes() }),
             None => {
                 let target = if to_data { SeekFrom::Data(offset) } else { SeekFrom::Hole(offset) };
                 Ok(rustix::fs::seek(&self.file, target).map_err(io::Error::from)?)

@@ -94,7 +94,7 @@ impl Mounts {
     /// From now on the file of this name has the content of `volume`. It is made if it is missing.
     pub fn show(&self, name: &str, volume: Arc<Shared>) -> io::Result<()> {
         let file = File::options().write(true).create(true).truncate(false).open(self.server.folder.join(name))?;
-        file.set_len(volume.size_bytes)?;
+        file.set_len(volume.size_bytes())?;
         self.server.generated.write().expect("not poisoned").insert(file.metadata()?.ino(), (file, volume));
         Ok(())
     }
