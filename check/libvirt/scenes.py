@@ -1,5 +1,6 @@
 """Each scene begins and ends with the VM at work on `stage.here`, and runs no blockpool command for it."""
 
+import json
 import statistics
 from collections.abc import Callable
 
@@ -215,6 +216,38 @@ def hot_plug(stage: Stage) -> None:
     stage.assert_detached()
     stage.disks.remove("0123")
     stage.here.virsh("start", VM).succeeds()
+
+
+@scene
+def auto_reset(stage: Stage) -> None:
+    """A new image is rolled out to the running VM, which keeps its disk through a migration and a save."""
+    patched, exported = stage.work / "patched", stage.work / "exported"
+    patched.write_bytes(b"new " * (4 << 20))
+    stage.blockpool("image", "import", "patched", patched)
+    stage.blockpool("disk", "auto-reset", "raw", "on")
+    stage.blockpool("disk", "reset", "--clones-of", "gold", "--to", "patched")
+    stage.migrate()
+    stage.here.virsh("managedsave", VM).succeeds()
+    stage.here.virsh("start", VM).succeeds()
+    stage.assert_works()
+    stage.here.virsh("destroy", VM).succeeds()
+    stage.assert_detached()
+    stage.blockpool("disk", "export", "raw", exported)
+    expect(exported.read_bytes() == patched.read_bytes(), "the disk is not the new image")
+    stage.here.virsh("start", VM).succeeds()
+
+
+@scene
+def growth(stage: Stage) -> None:
+    stage.here.run("blockpool", "libvirt", "resize", VM, "overlay", "--size", "1G").fails("raw")
+    stage.here.run("blockpool", "libvirt", "resize", VM, "gold", "--size", "1G").fails("has no disk")
+    stage.blockpool("libvirt", "resize", VM, "raw", "--size", "1G")
+    stage.assert_works()
+    sizes = {row["name"]: row["size_bytes"] for row in json.loads(stage.blockpool("disk", "list", "--json"))}
+    expect(sizes == {"raw": 1 << 30, "overlay": 32 << 20}, f"the sizes are {sizes}")
+    seen = stage.here.virsh("domblkinfo", VM, "vda").succeeds()
+    expect(seen.split()[:2] == ["Capacity:", str(1 << 30)], f"QEMU says {seen}")
+    stage.migrate()
 
 
 @scene

@@ -3,10 +3,25 @@
 use super::Operator;
 use super::attach::IfAttached;
 use super::contacts::name_of;
-use anyhow::{Context, Result, bail};
-use blockpool_block::DiskRecord;
+use anyhow::{Context, Result, bail, ensure};
+use blockpool_block::{DiskRecord, Token};
 use blockpool_disk::{Command, CommandError, Head, Outcome};
 use blockpool_store::{Change, Description};
+use std::sync::OnceLock;
+
+/// The disk's last writer, when a command that discards its content first looked.
+#[derive(Default)]
+pub(super) struct FirstLook(OnceLock<Option<Token>>);
+
+impl FirstLook {
+    /// A command that was held up must not discard the work of a VM that has come and gone meanwhile.
+    pub fn ensure_no_writer_since(&self, disk: &DiskRecord, head: &Head) -> Result<()> {
+        let now = head.attachments.last_writer;
+        let is_unused = *self.0.get_or_init(|| now) == now || now.is_none();
+        ensure!(is_unused, "disk {} has been in use since this command began, so it is left as it is", disk.name);
+        Ok(())
+    }
+}
 
 impl Operator {
     /// Any change but a reset, whose image must be held first. Gives the disk as it is afterwards.
@@ -14,10 +29,12 @@ impl Operator {
     /// Only a revert minds `if_attached`.
     pub async fn alter_disk(&self, disk: &DiskRecord, change: Change, if_attached: IfAttached) -> Result<Description> {
         assert!(!matches!(change, Change::Reset { .. }));
+        let first = FirstLook::default();
         loop {
             let head = self.head(disk).await?;
             if let Change::Revert { .. } = change {
                 self.ensure_unused(disk, &head, if_attached).await?;
+                first.ensure_no_writer_since(disk, &head)?;
             }
             if let Some(description) = self.try_to_alter(disk, change.clone(), &head).await? {
                 return Ok(description);

@@ -1,5 +1,6 @@
 //! Takes layered disks back to their image, or on to another (D12, D15).
 
+use super::alter::FirstLook;
 use super::attach::IfAttached;
 use super::records::Reading;
 use super::{Operator, first_failure, notice};
@@ -38,7 +39,12 @@ impl Operator {
             self.prepare_for_clones(image).await;
         }
         let reset = async |disk: &DiskRecord| {
-            let judge = async |head: &Head, _: &DiskRecord| match self.ensure_unused(disk, head, if_attached).await {
+            let first = FirstLook::default();
+            let judge = async |head: &Head, _: &DiskRecord| match self
+                .ensure_unused(disk, head, if_attached)
+                .await
+                .and(first.ensure_no_writer_since(disk, head))
+            {
                 Ok(()) => Ok(Reset::Now),
                 Err(_) if head.switches.auto_reset && image.is_some() => Ok(Reset::Later),
                 Err(in_use) => Err(in_use),

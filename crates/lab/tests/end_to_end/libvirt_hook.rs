@@ -428,3 +428,78 @@ fn an_overlay_migrates_unless_it_has_a_persistent_bitmap() {
     source.release("migrated");
     destination.assert_writes(1);
 }
+
+/// The first disk has auto-reset. Each image's bytes are its number.
+fn cluster_of_clones() -> Cluster {
+    let cluster = Cluster::with(|spec| spec.backend = blockpool_lab::cluster::Backend::Files);
+    [100, 101].iter().for_each(|byte| cluster.import(&format!("v{byte}"), &[*byte; MIB]));
+    cluster.ok(&format!("disk clone {} --from v100", DISKS.join(" ")));
+    cluster.ok(&format!("disk auto-reset {} on", DISKS[0]));
+    cluster
+}
+
+/// Where `assert_writes` writes.
+fn bytes_of_disks(cluster: &Cluster) -> [u8; 2] {
+    DISKS.map(|disk| cluster.connect(2, disk).read(MIB / 2, 4096)[0])
+}
+
+#[test]
+fn a_marked_disk_is_reset_by_a_shutdown_and_by_nothing_else() {
+    let cluster = cluster_of_clones();
+    let [first, second] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    let metadata = first.start();
+    first.assert_writes(1);
+    cluster.ok(&format!("disk reset {} --to v101", DISKS[0]));
+
+    cluster.restart(Node::Host(0)).unwrap();
+    first.call(&first.xml(&metadata), "reconnect", "-").succeeds();
+    second.launch(Some("migrate"), &metadata).unwrap();
+    second.release("destroyed");
+    assert_eq!(bytes_of_disks(&cluster), [1, 1]);
+    second.launch(Some("migrate"), &metadata).unwrap();
+    let metadata = second.finish_migration();
+    first.release("migrated");
+    second.release("saved");
+    first.launch(Some("restore"), &metadata).unwrap();
+    assert_eq!(bytes_of_disks(&cluster), [1, 1]);
+
+    first.release("shutdown");
+    wait_until("the disks are detached, and one is reset", || {
+        is_detached(&cluster) && cluster.disk(DISKS[0])["image"] == "v101"
+    });
+    assert_eq!(bytes_of_disks(&cluster), [101, 1]);
+    // What a tool prepares for the next boot stays.
+    cluster.write(2, DISKS[0], MIB / 2, &[2; 4096]);
+    second.start();
+    assert_eq!(bytes_of_disks(&cluster), [2, 1]);
+}
+
+#[test]
+fn a_marked_disk_whose_shutdown_went_unseen_is_reset_when_its_vm_boots() {
+    let cluster = cluster_of_clones();
+    let [first, second] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    first.start();
+    first.assert_writes(1);
+    second.start();
+    assert_eq!(bytes_of_disks(&cluster), [100, 1]);
+    second.assert_writes(2);
+    first.release("unknown");
+    assert_eq!(bytes_of_disks(&cluster), [2, 2]);
+
+    second.put("version", "9.0.0");
+    second.release("-");
+    assert_eq!(bytes_of_disks(&cluster), [2, 2]);
+    second.start();
+    assert_eq!(bytes_of_disks(&cluster), [100, 2]);
+
+    second.put("version", "11.3.0");
+    second.assert_writes(3);
+    let mut guest = second.connect(DISKS[0]);
+    guest.write(0, &[3; 4096]);
+    cluster.ok("drain");
+    cluster.cut_power();
+    cluster.wait_for_state(DISKS[0], "waiting");
+    cluster.ok("disk reopen --all --accept-data-loss");
+    first.start();
+    assert_eq!(bytes_of_disks(&cluster), [100, 3]);
+}

@@ -48,6 +48,7 @@ mod releasing;
 mod reopening;
 mod repeating;
 mod resetting;
+mod resizing;
 mod security;
 mod starting;
 mod status;

@@ -14,6 +14,8 @@ use std::process::Command;
 
 /// The image that every lab has.
 pub const GOLDEN: &str = "golden";
+/// Only the labs that reset disks have it.
+pub const OLD_IMAGE: &str = "old";
 const RECOVER: &str = "recover --accept-data-loss";
 const REOPEN_DAMAGED: &str = "disk reopen NAME --accept-data-loss --accept-damage CODE";
 /// The seed of what a disk holds before its last write.
@@ -31,6 +33,8 @@ pub const NOT_STOPPED: &[&str] = &[
     "image warm",
     // These change the cluster only as `disk attach`, `detach` and `handover` do, and need libvirt.
     "libvirt plug", "libvirt hook", "libvirt watch", "libvirt retry",
+    // This changes it only as `disk resize` does, and needs libvirt.
+    "libvirt resize",
     // These are the daemon, which `make check` stops.
     "host", "writer",
 ];
@@ -45,8 +49,10 @@ pub struct Case {
     pub prepare: fn(&Site, &str) -> Result<()>,
     pub before: Kind,
     pub after: Kind,
-    /// What the subject holds, both before and after. No command changes that.
+    /// What the subject holds, both before and after.
     pub content: fn(&str) -> Vec<u8>,
+    /// Instead it holds the golden image afterwards.
+    pub resets: bool,
     /// What else the command promises. This also starts any host that the case has ended.
     pub conclude: fn(&Site, &str) -> Result<()>,
     pub reach: Reach,
@@ -71,7 +77,7 @@ pub enum Reach {
 const fn case(command: &'static str, prepare: fn(&Site, &str) -> Result<()>, before: Kind, after: Kind) -> Case {
     let conclude = |_: &Site, _: &str| Ok(());
     let (remark, reach, opposite) = ("", Reach::Subject, None);
-    Case { command, remark, prepare, before, after, content, conclude, reach, opposite, labs: 1 }
+    Case { command, remark, prepare, before, after, content, resets: false, conclude, reach, opposite, labs: 1 }
 }
 
 const UNINDEXED: Kind = Kind::Image { indexed: false };
@@ -173,6 +179,13 @@ pub const CASES: &[Case] = &[
         content: |_| content(GOLDEN),
         ..case("disk clone NAME --from golden --plain", |_, _| Ok(()), Kind::Nothing, Kind::CLONE)
     },
+    Case {
+        resets: true,
+        conclude: is_listed_as_golden,
+        ..case("disk reset NAME --to golden", clone_of_old_image, Kind::CLONE, Kind::CLONE)
+    },
+    Case { conclude: has_auto_reset, ..case("disk auto-reset NAME on", dirty_clone, Kind::CLONE, Kind::CLONE) },
+    Case { conclude: has_grown, ..case("disk resize NAME --size 128K", disk_in_use, Kind::DISK, Kind::DISK) },
     case("disk delete NAME", dirty_clone, Kind::CLONE, Kind::Nothing),
     Case { remark: "of a plain clone", ..case("disk delete NAME", dirty_plain_clone, Kind::CLONE, Kind::Nothing) },
     Case { remark: "of a plain clone", ..case("disk release NAME", dirty_plain_clone, Kind::CLONE, Kind::Volume) },
@@ -239,6 +252,29 @@ fn is_detached(site: &Site, name: &str) -> Result<()> {
 pub fn dirty_clone(site: &Site, name: &str) -> Result<()> {
     site.run(&format!("disk clone {name} --from {GOLDEN}"))?;
     write_and_hang_up(site, name)
+}
+
+fn clone_of_old_image(site: &Site, name: &str) -> Result<()> {
+    site.run(&format!("disk clone {name} --from {OLD_IMAGE}"))?;
+    write_and_hang_up(site, name)
+}
+
+fn is_listed_as_golden(site: &Site, name: &str) -> Result<()> {
+    let row = row(site, name)?;
+    ensure!(row["image"] == GOLDEN && row["next_image"].is_null(), "{name} is listed as {row}");
+    Ok(())
+}
+
+fn has_auto_reset(site: &Site, name: &str) -> Result<()> {
+    ensure!(row(site, name)?["auto_reset"] == true, "{name} is not marked");
+    Ok(())
+}
+
+fn has_grown(site: &Site, name: &str) -> Result<()> {
+    let (listed, volume) = (row(site, name)?["size_bytes"].clone(), fs::read(site.volume(name))?);
+    ensure!(listed == 2 * SIZE_BYTES, "{name} is listed with {listed} bytes");
+    ensure!(volume[SIZE_BYTES..] == [0; SIZE_BYTES], "the volume of {name} has not grown by zeros");
+    Ok(())
 }
 
 fn dirty_plain_clone(site: &Site, name: &str) -> Result<()> {

@@ -135,7 +135,16 @@ impl Listing {
                 let state = kind.holding(content);
                 if self.disks.get(name).is_none_or(|disk| disk["state"] == "clean") {
                     let volume = Kind::Volume.holding(on_array()?);
-                    ensure!(volume.content == state.content, "{name} is {state:?}, but the array has {volume:?}");
+                    // A disk that has grown has only zeros beyond what was read.
+                    let mut whole = state.content.clone();
+                    whole.resize(
+                        self.disks
+                            .get(name)
+                            .and_then(|disk| disk["size_bytes"].as_u64())
+                            .map_or(SIZE_BYTES, |size| SIZE_BYTES.max(size as usize)),
+                        0,
+                    );
+                    ensure!(volume.content == whole, "{name} is {state:?}, but the array has {volume:?}");
                 }
                 return Ok(state);
             }

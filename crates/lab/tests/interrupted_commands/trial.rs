@@ -3,7 +3,7 @@
 //! A *trial* stops one run at one step. A *series* is the trials of one case and one way, at every step. It has one lab,
 //! in which the subjects of earlier trials stay, and it ends with the loss of etcd.
 
-use crate::cases::{self, Case, GOLDEN, Reach};
+use crate::cases::{self, Case, GOLDEN, OLD_IMAGE, Reach};
 use crate::gate::{Gate, Stop};
 use crate::inventory::{Inventory, is_in_a_bin, paths_under};
 use crate::site::{Ending, GatedRun, Site};
@@ -149,6 +149,10 @@ impl<'a> Bench<'a> {
             [(GOLDEN, Kind::IMAGE), ("vm", Kind::CLONE), ("vm2.data", Kind::DURABLE), ("foreign", Kind::Volume)];
         self.bystanders =
             kinds.into_iter().map(|(name, kind)| (name.to_owned(), kind.holding(content(name)))).collect();
+        if self.case.resets {
+            cases::image(self.site, OLD_IMAGE)?;
+            self.bystanders.insert(OLD_IMAGE.into(), Kind::IMAGE.holding(content(OLD_IMAGE)));
+        }
         Ok(())
     }
 
@@ -203,8 +207,8 @@ impl<'a> Bench<'a> {
             self.finished.clear();
         }
         (case.prepare)(self.site, &name).context("can't prepare the case")?;
-        let content = (case.content)(&name);
-        let (before, after) = (case.before.holding(content.clone()), case.after.holding(content));
+        let before = case.before.holding((case.content)(&name));
+        let after = case.after.holding(if case.resets { content(GOLDEN) } else { (case.content)(&name) });
         let mut command = case.command.replace("NAME", &name);
         if command.contains("TOKEN") {
             command = command.replace("TOKEN", self.site.tokens(&name)?.first().context("it is not attached")?);
@@ -301,7 +305,8 @@ impl<'a> Bench<'a> {
                 site.run(&format!("disk create {name} --size {SIZE_BYTES} --reuse-name"))?;
                 kind = Kind::DISK;
             }
-            Kind::Disk { .. } => {}
+            // A run that has done nothing yet may rightly discard the new data.
+            Kind::Disk { .. } if may_reuse_name || !self.case.resets => {}
             _ => return Ok(after.clone()),
         }
         site.write(0, name, &newer)?;

@@ -165,3 +165,26 @@ fn after_a_power_cut_a_guest_needs_only_its_journal_and_with_durable_flush_has_a
     }
     assert_has(&mut Vm::boot(&cluster, 1, Layout::Raw), &durable_sums);
 }
+
+#[test]
+fn a_running_guest_sees_its_disk_grow() {
+    if !Ability::Qemu.is_here_or_skip() {
+        return;
+    }
+    let cluster = Cluster::with(|spec| spec.backend = blockpool_lab::cluster::Backend::Files);
+    create_disk(&cluster, Layout::Raw);
+    let mut vm = Vm::boot(&cluster, 0, Layout::Raw);
+    for (gibibytes, is_busy) in [(8u64, false), (9, true)] {
+        if is_busy {
+            vm.run(WRITER);
+        }
+        cluster.ok(&format!("disk resize vm --size {gibibytes}G --reconnect"));
+        ["stop", "cont"].iter().for_each(|command| drop(vm.ask(command, serde_json::json!({}))));
+        vm.ask("block_resize", serde_json::json!({"node-name": "disk", "size": gibibytes << 30}));
+        let sectors = gibibytes << 21;
+        wait_until("the guest sees the size", || vm.run("cat /sys/block/vda/size").ends_with(&sectors.to_string()));
+        vm.run(&format!("echo last | dd of=/dev/vda bs=512 seek={} conv=sync,fsync", sectors - 1));
+        assert_eq!(cluster.connect(1, "vm").read((sectors as usize - 1) * 512, 512)[..4], *b"last");
+    }
+    goes_on(&mut vm);
+}

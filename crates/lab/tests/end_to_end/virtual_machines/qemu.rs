@@ -152,7 +152,7 @@ impl Vm {
         ["rd", "wr", "flush", "unmap"].map(count).iter().sum()
     }
 
-    fn ask(&mut self, command: &str, arguments: Value) -> Value {
+    pub fn ask(&mut self, command: &str, arguments: Value) -> Value {
         let request = json!({"execute": command, "arguments": arguments}).to_string();
         self.monitor.get_mut().write_all(request.as_bytes()).unwrap();
         loop {
