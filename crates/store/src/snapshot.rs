@@ -27,7 +27,11 @@ impl Snapshot {
 
     /// A second name, which a later snapshot of the same name doesn't have.
     pub fn pinned_name(&self) -> String {
-        format!("{}@{:016x}", self.name, self.id)
+        Snapshot::pin(&self.name, self.id)
+    }
+
+    pub fn pin(name: &str, id: u64) -> String {
+        format!("{name}@{id:016x}")
     }
 
     pub fn is_named(&self, name: &str) -> bool {

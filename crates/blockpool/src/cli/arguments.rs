@@ -3,6 +3,7 @@
 //! Every switch here is off by default. A plain comment says what it gains, why it is off and when to use it. No gain was
 //! measured, unless the comment gives a figure. `--json` and `--watch` only choose the form of the output.
 
+use super::snapshots::SnapshotCommand;
 use super::stored::{FolderArguments, ReadingCommand, ToleranceArguments};
 use blockpool_block::Token;
 use blockpool_cluster::tls;
@@ -188,6 +189,24 @@ pub enum ImageCommand {
         #[arg(long)]
         as_is: bool,
     },
+    /// Make an image that is a copy of one moment of a disk
+    ///
+    /// The disk stays as it is, and a layered disk's VM may be running. The image then has what a power cut would leave if
+    /// it lost no acknowledged write.
+    Create {
+        /// The new image's name, and its volume's
+        name: String,
+        /// The disk's name
+        #[arg(long, value_name = "DISK")]
+        from_disk: String,
+        /// Copy this snapshot of the disk
+        #[arg(long, value_name = "NAME")]
+        snapshot: Option<String>,
+        #[command(flatten)]
+        tolerance: ToleranceArguments,
+        #[command(flatten)]
+        reuse: ReuseName,
+    },
     /// Take a volume on the array as an image, without copying it
     ///
     /// It is read once, but for its holes, to make its index. Nothing may write to the volume afterwards.
@@ -372,6 +391,8 @@ pub enum DiskCommands {
     Reading(ReadingCommand),
     #[command(flatten)]
     Attaching(AttachmentCommand),
+    #[command(flatten)]
+    Snapshots(SnapshotCommand),
 }
 
 #[derive(Subcommand)]
@@ -436,6 +457,9 @@ pub enum DiskCommand {
         /// Give the new disk another name
         #[arg(long = "as", value_name = "NEW")]
         new_name: Option<String>,
+        /// Take the content from this one of the disk's own snapshots
+        #[arg(long, value_name = "NAME")]
+        snapshot: Option<String>,
         #[command(flatten)]
         from: FolderArguments,
         #[command(flatten)]

@@ -1,7 +1,7 @@
 //! The commands that read a disk from its folder. Their doc comments are the help text and the manual.
 
 use super::print;
-use crate::commands::{Bars, FromFolder, Operator, Source, Tolerance, check_disks, export_disk};
+use crate::commands::{Bars, FromFolder, Moment, Operator, Source, Tolerance, check_disks, export_disk};
 use anyhow::{Result, ensure};
 use blockpool_block::VolumeId;
 use blockpool_config::Config;
@@ -19,6 +19,9 @@ pub enum ReadingCommand {
         name: String,
         /// It must not exist
         file: PathBuf,
+        /// Write this snapshot of the disk
+        #[arg(long, value_name = "NAME")]
+        snapshot: Option<String>,
         #[command(flatten)]
         from: FolderArguments,
         #[command(flatten)]
@@ -26,7 +29,7 @@ pub enum ReadingCommand {
     },
     /// Read and verify all that these disks need, and fail if anything is damaged
     ///
-    /// That is every copy of the map, every block, a plain disk's volume and a clone's image. Nothing is changed.
+    /// That is every copy of the map, every block, every snapshot, a plain disk's volume and a clone's image. Nothing is changed.
     Check {
         /// The disks' names
         #[arg(required = true)]
@@ -102,8 +105,9 @@ pub async fn run(config: &Path, command: ReadingCommand) -> Result<()> {
         }
     };
     match command {
-        ReadingCommand::Export { name, file, tolerance, .. } => {
-            export_disk(source, &name, &file, tolerance.into(), Bars::Shown).await
+        ReadingCommand::Export { name, file, snapshot, tolerance, .. } => {
+            let (snapshot, tolerance) = (snapshot.as_deref(), tolerance.into());
+            export_disk(Moment { source, name: &name, snapshot, tolerance, bars: Bars::Shown }, &file).await
         }
         ReadingCommand::Check { names, json, .. } => {
             let checked = check_disks(source, &names, Bars::Shown).await;

@@ -150,7 +150,7 @@ impl Operator {
         self.publish_image(&claimed, volume, index, self.name_reuse).await
     }
 
-    async fn publish_image(
+    pub(super) async fn publish_image(
         &self,
         claimed: &Claimed,
         volume: Volume,

@@ -156,6 +156,11 @@ impl Operator {
 
     async fn fill_draft(&self, disk: &DiskRecord, head: &Head, draft: Draft) -> Result<()> {
         let view = open_closed(&self.array, disk.id, head).await?;
+        ensure!(
+            view.description().snapshots.is_empty(),
+            "a volume can't hold its snapshots; delete those that `blockpool disk snapshots {}` lists",
+            disk.name
+        );
         let volume = draft.volume(view.description().size_bytes);
         self.array.create(&volume).await?;
         copy_to_volume(&self.array, &view, &volume, &self.byte_bar("filling", volume.size_bytes)).await

@@ -80,10 +80,15 @@ pub async fn copy_to_volume(array: &Array, view: &View, volume: &Volume, bar: &P
             Ok(block) => Ok((range, block)),
             Err(error) => bail!("byte {} can't be read: {error}", range.start * BLOCK),
         });
-        let writes = stream::iter(runs_of(sound.collect::<Result<_>>()?).into_iter().map(Ok));
-        writes.try_for_each_concurrent(WRITES_AT_ONCE, |(offset, bytes)| array.store(volume, offset, bytes)).await?;
+        store_blocks(array, volume, sound.collect::<Result<_>>()?).await?;
     }
     Ok(array.sync(volume).await?)
+}
+
+/// Leaves the zeros out, and flushes nothing.
+pub async fn store_blocks(array: &Array, volume: &Volume, blocks: Vec<(BlockRange, Block)>) -> Result<()> {
+    let writes = stream::iter(runs_of(blocks).into_iter().map(Ok));
+    Ok(writes.try_for_each_concurrent(WRITES_AT_ONCE, |(offset, bytes)| array.store(volume, offset, bytes)).await?)
 }
 
 /// The offsets and the bytes of all that isn't zeros.

@@ -6,6 +6,7 @@ use crate::commands::Bars;
 use crate::commands::folders::{CheckedImage, unreadable_in_image};
 use anyhow::{Result, bail};
 use blockpool_block::{BlockRange, ImageId, Map};
+use blockpool_store::{Report, Snapshot};
 use serde::Serialize;
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
@@ -49,11 +50,11 @@ pub async fn check_disks(source: Source<'_>, names: &[String], bars: Bars) -> Ve
 
 /// What looks like damage in a disk that has gone on meanwhile may only have been cleaned up or written back.
 async fn check_at_rest(source: Source<'_>, name: &str, images: &mut Images) -> Result<Checked> {
-    let mut disk = source.open(name, Tolerance::default()).await?;
+    let mut disk = source.open(name, None, Tolerance::default()).await?;
     for _ in 0..READINGS {
         let checked = check(source, &disk, images).await?;
         let position = disk.position();
-        disk = source.open(name, Tolerance::default()).await?;
+        disk = source.open(name, None, Tolerance::default()).await?;
         if checked.sound || disk.position() == position {
             return Ok(checked);
         }
@@ -80,6 +81,7 @@ async fn check(source: Source<'_>, disk: &StoredDisk, images: &mut Images) -> Re
             report.damaged_files.extend(differs.then(|| home.volume.name.clone()));
         }
     }
+    check_snapshots_images(source, disk, images, &mut report).await;
     Ok(Checked {
         sound: report.is_clean(),
         checked_bytes: report.checked_blocks * BLOCK,
@@ -90,6 +92,27 @@ async fn check(source: Source<'_>, disk: &StoredDisk, images: &mut Images) -> Re
         damaged_snapshots: report.damaged_snapshots,
         ..Checked::default()
     })
+}
+
+/// A snapshot may need blocks of an image that the disk has overwritten, or an image that the disk has left.
+async fn check_snapshots_images(source: Source<'_>, disk: &StoredDisk, images: &mut Images, report: &mut Report) {
+    for Snapshot { name, origin, .. } in &disk.description.snapshots {
+        let Some(origin) = origin.as_ref().filter(|_| !report.damaged_snapshots.contains(name)) else { continue };
+        if let Entry::Vacant(unread) = images.entry(origin.id)
+            && let Ok(Some(image)) = source.open_image(disk, Some(origin)).await
+        {
+            unread.insert(image.bad_blocks().await);
+        }
+        let bad = images.get(&origin.id);
+        if bad.is_some_and(Vec::is_empty) {
+            continue;
+        }
+        report.damaged_files.insert(origin.volume.name.clone());
+        match (bad, disk.open_snapshot(name).await) {
+            (Some(bad), Ok(view)) if unreadable_in_image(&disk.storage, &view, bad).await.is_empty() => {}
+            _ => report.damaged_snapshots.push(name.clone()),
+        }
+    }
 }
 
 impl fmt::Display for Checked {

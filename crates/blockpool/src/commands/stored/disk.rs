@@ -5,7 +5,7 @@ use super::backup::{Found, FromFolder};
 use crate::commands::folders::{Backup, Blocks, CheckedImage, Pieces, Reader, Storage, page_cache};
 use crate::commands::upgrade::{OldContent, OldPieces, ensure_no_saved_logs};
 use crate::commands::{Operator, notice};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::{Block, BlockRange, DiskId, Image};
 use blockpool_disk::{Head, Switches, Tenure, Witness};
 use blockpool_store::{self as store, Description, End, Export, Piece, Position, Salvage, View};
@@ -36,6 +36,7 @@ pub(super) struct StoredDisk {
 
 pub(super) enum Content {
     Folder(Box<Head>, View),
+    Snapshot(View),
     Old(Box<OldContent>),
 }
 
@@ -45,7 +46,7 @@ pub(super) enum AnyPieces<'a> {
 }
 
 impl Source<'_> {
-    pub(super) async fn open(self, name: &str, tolerance: Tolerance) -> Result<StoredDisk> {
+    pub(super) async fn open(self, name: &str, snapshot: Option<&str>, tolerance: Tolerance) -> Result<StoredDisk> {
         let (mut disk, images) = match self {
             Source::Cluster(operator) => {
                 let record = operator.disk(name).await?;
@@ -55,6 +56,9 @@ impl Source<'_> {
             }
             Source::Folder(from) => open_in(from, name, tolerance).await?,
         };
+        if let Some(name) = snapshot {
+            disk = disk.into_snapshot(name).await?;
+        }
         // The image may have been indexed after the disk was cloned.
         if let Some(origin) = &mut disk.description.origin {
             origin.index = origin.index.or(images.iter().find(|image| image.id == origin.id).and_then(|it| it.index));
@@ -63,7 +67,10 @@ impl Source<'_> {
     }
 
     pub(super) async fn image_of(self, disk: &StoredDisk) -> Result<Option<CheckedImage>> {
-        let origin = disk.description.origin.as_ref();
+        self.open_image(disk, disk.description.origin.as_ref()).await
+    }
+
+    pub(super) async fn open_image(self, disk: &StoredDisk, origin: Option<&Image>) -> Result<Option<CheckedImage>> {
         if let (Source::Folder(from), Storage::Backup(backup), Some(origin)) = (self, &disk.storage, origin) {
             from.place_image(backup, origin)?;
         }
@@ -134,17 +141,35 @@ async fn open_folder(
 }
 
 impl StoredDisk {
+    pub async fn open_snapshot(&self, name: &str) -> Result<View> {
+        let (Content::Folder(_, now), Some(snapshot)) = (&self.content, self.description.snapshot(name)) else {
+            bail!("it has no snapshot {name:?}");
+        };
+        let view = View::open(&self.storage, &page_cache(), now.disk(), snapshot.position).await;
+        view.with_context(|| format!("its snapshot {name:?} can't be opened"))
+    }
+
+    async fn into_snapshot(self, name: &str) -> Result<StoredDisk> {
+        let view = self.open_snapshot(name).await?;
+        let description = Description { snapshots: Vec::new(), ..view.description().clone() };
+        Ok(StoredDisk { description, content: Content::Snapshot(view), ..self })
+    }
+
     /// It leaves out the unwritten blocks, unless the image has them.
     pub fn reader(&self, image: Option<CheckedImage>) -> Reader<'_, AnyPieces<'_>> {
         let pieces = match &self.content {
-            Content::Folder(_, view) => AnyPieces::Folder(Export::new(view).into()),
+            Content::Folder(_, view) | Content::Snapshot(view) => AnyPieces::Folder(Export::new(view).into()),
             Content::Old(content) => AnyPieces::Old(content.pieces()),
         };
         Reader::new(&self.storage, pieces, image)
     }
 
     pub fn position(&self) -> Option<Position> {
-        if let Content::Folder(_, view) = &self.content { Some(view.position()) } else { None }
+        if let Content::Folder(_, view) | Content::Snapshot(view) = &self.content {
+            Some(view.position())
+        } else {
+            None
+        }
     }
 
     /// No fingerprint would show a volume of version 0.2.0 that is still being written.

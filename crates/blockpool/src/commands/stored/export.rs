@@ -1,8 +1,8 @@
 //! `disk export`: a disk as a sparse raw file, which gets its name only once it is whole and flushed.
 
-use super::disk::{Source, StoredDisk, Tolerance};
-use super::{BLOCK, READINGS};
-use crate::commands::Bars;
+use super::READINGS;
+use super::disk::Source;
+use super::moment::{Moment, Overtaken};
 use crate::commands::folders::runs_of;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{AtFlags, CWD, OFlags};
@@ -13,67 +13,33 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use tempfile::TempPath;
 
-pub async fn export_disk(source: Source<'_>, name: &str, path: &Path, tolerance: Tolerance, bars: Bars) -> Result<()> {
+pub async fn export_disk(moment: Moment<'_>, path: &Path) -> Result<()> {
     ensure!(path.symlink_metadata().is_err(), "{} exists already, and is left as it is", path.display());
     let cant_write = || format!("can't write {}", path.display());
     let export = async {
-        let mut disk = source.open(name, tolerance).await?;
-        if let Source::Cluster(operator) = source
-            && disk.is_open()
-        {
-            operator.drain_disk(&operator.disk(name).await?).await?;
-            disk = source.open(name, tolerance).await?;
-        }
+        let mut disk = moment.open().await?;
         for _ in 0..READINGS {
             let output = Output::beside(path).with_context(cant_write)?;
-            let write = |offset, bytes: &[u8]| output.file.write_all_at(bytes, offset).with_context(cant_write);
-            let read = read(source, &disk, tolerance, bars, write).await;
-            let is_proven = read.is_ok() && !disk.has_unchecked_blocks() && !tolerance.skips_bad_blocks;
-            if !is_proven
-                && let now = source.open(name, tolerance).await?
-                && now.position() != disk.position()
-                && !is_read_alike(source, &now, &read, bars).await
-            {
-                disk = now;
-                continue;
+            let write = async |blocks| {
+                let mut runs = runs_of(blocks).into_iter();
+                runs.try_for_each(|(offset, bytes)| output.file.write_all_at(&bytes, offset)).with_context(cant_write)
+            };
+            match moment.read(&disk, "exporting", write).await {
+                Err(error) if error.is::<Overtaken>() => {
+                    disk = moment.open_as_it_is().await?;
+                    continue;
+                }
+                read => read?,
             }
-            read.and_then(|_| disk.ensure_is_at_rest())?;
             output.finish(path, disk.description.size_bytes).with_context(cant_write)?;
-            if let Source::Folder(_) = source {
-                disk.say_if_in_use(name);
+            if let Source::Folder(_) = moment.source {
+                disk.say_if_in_use(moment.name);
             }
             return Ok(());
         }
-        bail!("it keeps changing while it is read; stop its VM, or export it from a snapshot of the array")
+        bail!("{Overtaken}; stop its VM, or export a snapshot of it or of the array")
     };
-    export.await.with_context(|| format!("can't export {name}"))
-}
-
-/// Two readings that agree give the disk as it was between them, whatever upkeep has moved meanwhile.
-async fn is_read_alike(source: Source<'_>, disk: &StoredDisk, first: &Result<blake3::Hash>, bars: Bars) -> bool {
-    let Ok(first) = first else { return false };
-    read(source, disk, Tolerance::default(), bars, |_, _| Ok(())).await.is_ok_and(|second| second == *first)
-}
-
-/// Gives a digest of the content.
-async fn read(
-    source: Source<'_>,
-    disk: &StoredDisk,
-    tolerance: Tolerance,
-    bars: Bars,
-    write: impl Fn(u64, &[u8]) -> Result<()>,
-) -> Result<blake3::Hash> {
-    let (mut reader, mut digest) = (disk.reader(source.image_of(disk).await?), blake3::Hasher::new());
-    let bar = bars.bytes("exporting", disk.description.size_bytes);
-    while let Some(blocks) = reader.next().await {
-        let blocks = tolerance.apply(blocks)?;
-        for (range, block) in blocks.iter().filter(|(_, block)| !block.is_zero()) {
-            digest.update(&range.start.to_le_bytes()).update(&block.fingerprint().0);
-        }
-        blocks.last().inspect(|(range, _)| bar.set_position(range.end * BLOCK));
-        runs_of(blocks).into_iter().try_for_each(|(offset, bytes)| write(offset, &bytes))?;
-    }
-    Ok(digest.finalize())
+    export.await.with_context(|| format!("can't export {}", moment.name))
 }
 
 /// Only its owner may read it, since it holds a guest's data.

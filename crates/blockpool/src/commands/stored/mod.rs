@@ -1,15 +1,19 @@
-//! `disk export`, `disk check` and `disk restore`, which read a disk from its folder and not through a host.
+//! `disk export`, `disk check`, `disk restore` and `image create`, which read a disk from its folder and not through a host.
 
 mod backup;
 mod check;
 mod disk;
 mod export;
+mod image;
+mod moment;
 mod restore;
 
 pub use backup::FromFolder;
 pub use check::{Checked, check_disks};
 pub use disk::{Source, Tolerance};
 pub use export::export_disk;
+pub use image::FromDisk;
+pub use moment::Moment;
 pub use restore::{Restore, restore_disk};
 
 const BLOCK: u64 = blockpool_block::BLOCK_BYTES as u64;

@@ -21,6 +21,8 @@ pub struct Restore {
     /// The disk's name in the backup.
     pub name: String,
     pub new_name: Option<String>,
+    /// One of the disk's own.
+    pub snapshot: Option<String>,
     pub from: FromFolder,
     pub tolerance: Tolerance,
 }
@@ -29,7 +31,8 @@ pub async fn restore_disk(operator: &Operator, restore: &Restore) -> Result<()> 
     let (claims, name) = (operator.claims(), restore.new_name.as_ref().unwrap_or(&restore.name));
     let (source, cant_restore) = (Source::Folder(&restore.from), || format!("can't restore {}", restore.name));
     check_name(name)?;
-    let disk = source.open(&restore.name, restore.tolerance).await.with_context(cant_restore)?;
+    let disk =
+        source.open(&restore.name, restore.snapshot.as_deref(), restore.tolerance).await.with_context(cant_restore)?;
     if let disk::Content::Folder(head, view) = &disk.content
         && !restore.tolerance.allows_older
         && let Ok(heads) = operator.heads_of(view.disk()).await
@@ -59,7 +62,7 @@ pub async fn restore_disk(operator: &Operator, restore: &Restore) -> Result<()> 
     operator.publish_disk(&claimed, &description, head).await?;
     disk.say_if_in_use(&restore.name);
     if !disk.description.snapshots.is_empty() {
-        notice("its snapshots are not restored");
+        notice("its snapshots are not restored; --snapshot makes a disk of one");
     }
     Ok(())
 }
@@ -68,7 +71,8 @@ impl Restore {
     /// As a claim records it.
     fn command(&self) -> Result<String> {
         let names = if self.new_name.is_some() { format!("--as NAME {}", self.name) } else { "NAME".into() };
-        Ok(format!("disk restore {names}{}{}", self.from.options()?, self.tolerance.options()))
+        let snapshot = self.snapshot.as_ref().map(|name| format!(" --snapshot {name}")).unwrap_or_default();
+        Ok(format!("disk restore {names}{snapshot}{}{}", self.from.options()?, self.tolerance.options()))
     }
 }
 
@@ -101,7 +105,7 @@ async fn copy(
     }
     disk.ensure_is_at_rest()?;
     if disk.has_unchecked_blocks() || restore.tolerance.skips_bad_blocks {
-        let now = source.open(&restore.name, restore.tolerance).await?;
+        let now = source.open(&restore.name, restore.snapshot.as_deref(), restore.tolerance).await?;
         ensure!(now.position() == disk.position(), "it has changed while it was read, so that folder is no snapshot");
     }
     let head = folder.publish(disk.switches).await?;

@@ -9,6 +9,7 @@ mod power_cuts;
 mod recovery;
 mod running_vms;
 mod site;
+mod snapshots;
 mod trouble;
 mod upgrading;
 
@@ -19,6 +20,7 @@ const README: &str = "README.md";
 const OPERATIONS: &str = "docs/operations.md";
 const POWER_CUTS: &str = "docs/power-cuts.md";
 const UPGRADING: &str = "docs/upgrading.md";
+const SNAPSHOTS: &str = "docs/snapshots.md";
 const RECOVERY: &str = "docs/recovery.md";
 
 /// Makes a test of each function, which is given what stands under these headings and has to run all of it.
@@ -58,6 +60,8 @@ procedures! {
     power_cuts::each_setting_keeps_what_it_promises: POWER_CUTS, ["What a power cut loses", "After a power cut"];
     power_cuts::damaged_and_old_files_are_given_up: POWER_CUTS, ["Damaged or old files"];
     power_cuts::snapshots_are_taken_and_restored: POWER_CUTS, ["Snapshots on the array"];
+    snapshots::a_running_vm_is_snapshotted_backed_up_and_restored: SNAPSHOTS,
+        ["Taking and reading a snapshot", "Reverting and deleting", "A golden image from a VM", "Backups"];
     recovery::etcd_is_lost_under_running_guests: RECOVERY, ["Empty etcd", "Recover"];
     recovery::etcd_is_lost_with_one_host: RECOVERY, ["Recover without some hosts"];
     recovery::a_disk_comes_back_without_its_manifest: RECOVERY, ["A disk without a manifest"];

@@ -5,6 +5,7 @@ mod damage;
 mod exporting;
 mod going_back;
 mod restoring;
+mod snapshots;
 mod space;
 mod sweep;
 

@@ -1,0 +1,94 @@
+//! Taking, listing and deleting a disk's snapshots, and reverting to one (S12, D12).
+//!
+//! Hosts are given a snapshot's pinned name. So a change that is late, or is sent again, touches no other of that name.
+
+use super::{IfAttached, Operator};
+use anyhow::{Context, Result, ensure};
+use blockpool_block::DiskRecord;
+use blockpool_store::{Change, Snapshot};
+use serde::Serialize;
+use std::time::UNIX_EPOCH;
+
+/// Leaves the store's longer names to the snapshots that commands take for themselves.
+const NAME_BYTES: usize = 128;
+
+#[derive(Serialize)]
+pub struct SnapshotRow {
+    pub name: String,
+    /// A later snapshot of the same name has another.
+    pub pinned_name: String,
+    pub unix_seconds: u64,
+    pub size_bytes: u64,
+    pub image: Option<String>,
+}
+
+impl Operator {
+    /// The snapshot has all writes that were acknowledged before the call, and is on the array when it returns.
+    pub async fn take_snapshot(&self, disk: &str, name: &str) -> Result<()> {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+        ensure!(
+            (1..=NAME_BYTES).contains(&name.len()) && name.bytes().all(is_allowed) && !name.starts_with(['-', '.']),
+            "{name:?} can't be a snapshot's name; use 1 to {NAME_BYTES} letters, digits, '_', '-' or '.', and begin \
+             with neither of the last two"
+        );
+        self.add_snapshot(&self.disk(disk).await?, name, rand::random()).await
+    }
+
+    /// Oldest first.
+    pub async fn list_snapshots(&self, disk: &str) -> Result<Vec<SnapshotRow>> {
+        let row = |snapshot: Snapshot| SnapshotRow {
+            pinned_name: snapshot.pinned_name(),
+            name: snapshot.name,
+            unix_seconds: snapshot.unix_seconds,
+            size_bytes: snapshot.size_bytes,
+            image: snapshot.origin.map(|image| image.volume.to_string()),
+        };
+        Ok(self.look_up(&self.disk(disk).await?).await?.1.snapshots.into_iter().map(row).collect())
+    }
+
+    /// Says whether there was one. If not, it still finishes what an interrupted run has left.
+    pub async fn delete_snapshot(&self, disk: &str, name: &str) -> Result<bool> {
+        let disk = self.disk(disk).await?;
+        match self.find_snapshot(&disk, name).await? {
+            Some(pinned) => self.remove_snapshot(&disk, pinned).await.map(|()| true),
+            None if disk.home.is_some() => Ok(false),
+            None => {
+                self.update_record(&disk, None).await?;
+                self.drain_disk(&disk).await.map(|_| false)
+            }
+        }
+    }
+
+    pub async fn revert_disk(&self, disk: &str, name: &str, if_attached: IfAttached) -> Result<()> {
+        let record = self.disk(disk).await?;
+        let unknown = || format!("disk {disk} has no snapshot {name:?}; see `blockpool disk snapshots {disk}`");
+        let name = self.find_snapshot(&record, name).await?.with_context(unknown)?;
+        self.alter_and_drain(&record, Change::Revert { name }, if_attached).await
+    }
+
+    /// Gives its pinned name.
+    pub(super) async fn find_snapshot(&self, disk: &DiskRecord, name: &str) -> Result<Option<String>> {
+        Ok(self.look_up(disk).await?.1.snapshot(name).map(Snapshot::pinned_name))
+    }
+
+    pub(super) async fn add_snapshot(&self, disk: &DiskRecord, name: &str, id: u64) -> Result<()> {
+        ensure!(
+            disk.home.is_none(),
+            "disk {} is plain, and only a layered disk has snapshots; see docs/snapshots.md",
+            disk.name
+        );
+        let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        self.alter_and_drain(disk, Change::Snapshot { name: name.into(), id, unix_seconds }, IfAttached::Refuse).await
+    }
+
+    pub(super) async fn remove_snapshot(&self, disk: &DiskRecord, pinned_name: String) -> Result<()> {
+        self.alter_and_drain(disk, Change::DeleteSnapshot { name: pinned_name }, IfAttached::Refuse).await
+    }
+
+    /// The drain lets etcd notice a folder that goes back behind the change (D3), and closes a disk that has no VM.
+    async fn alter_and_drain(&self, disk: &DiskRecord, change: Change, if_attached: IfAttached) -> Result<()> {
+        self.alter_disk(disk, change, if_attached).await?;
+        let unfinished = || format!("disk {0} is changed, but run `blockpool drain {0}`", disk.name);
+        self.drain_disk(disk).await.map(drop).with_context(unfinished)
+    }
+}

@@ -1,0 +1,87 @@
+//! Reading all of a disk as it was at one moment, while its owner may go on.
+
+use super::BLOCK;
+use super::disk::{Source, StoredDisk, Tolerance};
+use crate::commands::Bars;
+use anyhow::{Result, bail};
+use blockpool_block::{Block, BlockRange};
+use std::fmt;
+
+#[derive(Clone, Copy)]
+pub struct Moment<'a> {
+    pub source: Source<'a>,
+    pub name: &'a str,
+    /// Otherwise it is the present.
+    pub snapshot: Option<&'a str>,
+    pub tolerance: Tolerance,
+    pub bars: Bars,
+}
+
+/// The blocks of this reading must be thrown away. Another may work.
+#[derive(Debug)]
+pub(super) struct Overtaken;
+
+impl fmt::Display for Overtaken {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("it keeps changing while it is read")
+    }
+}
+
+impl Moment<'_> {
+    /// A disk that is in use is drained first.
+    pub(super) async fn open(self) -> Result<StoredDisk> {
+        let disk = self.open_as_it_is().await?;
+        let (Source::Cluster(operator), true) = (self.source, disk.is_open()) else { return Ok(disk) };
+        operator.drain_disk(&operator.disk(self.name).await?).await?;
+        self.open_as_it_is().await
+    }
+
+    pub(super) async fn open_as_it_is(self) -> Result<StoredDisk> {
+        self.source.open(self.name, self.snapshot, self.tolerance).await
+    }
+
+    /// Passes the blocks on in order, without some of the zeros. It may fail with [`Overtaken`].
+    pub(super) async fn read(
+        self,
+        disk: &StoredDisk,
+        verb: &'static str,
+        take: impl AsyncFnMut(Vec<(BlockRange, Block)>) -> Result<()>,
+    ) -> Result<()> {
+        let read = self.pass_on(disk, verb, take).await;
+        let is_proven = read.is_ok() && !disk.has_unchecked_blocks() && !self.tolerance.skips_bad_blocks;
+        if !is_proven
+            && let now = self.open_as_it_is().await?
+            && now.position() != disk.position()
+            && !self.is_read_alike(&now, &read).await
+        {
+            bail!(Overtaken);
+        }
+        read.and_then(|_| disk.ensure_is_at_rest())
+    }
+
+    /// Two readings that agree give the disk as it was between them, whatever upkeep has moved meanwhile.
+    async fn is_read_alike(self, disk: &StoredDisk, first: &Result<blake3::Hash>) -> bool {
+        let (Ok(first), strict) = (first, Moment { tolerance: Tolerance::default(), ..self }) else { return false };
+        strict.pass_on(disk, "checking", async |_| Ok(())).await.is_ok_and(|second| second == *first)
+    }
+
+    /// Gives a digest of the content.
+    async fn pass_on(
+        self,
+        disk: &StoredDisk,
+        verb: &'static str,
+        mut take: impl AsyncFnMut(Vec<(BlockRange, Block)>) -> Result<()>,
+    ) -> Result<blake3::Hash> {
+        let (mut reader, mut digest) = (disk.reader(self.source.image_of(disk).await?), blake3::Hasher::new());
+        let bar = self.bars.bytes(verb, disk.description.size_bytes);
+        while let Some(blocks) = reader.next().await {
+            let blocks = self.tolerance.apply(blocks)?;
+            for (range, block) in blocks.iter().filter(|(_, block)| !block.is_zero()) {
+                digest.update(&range.start.to_le_bytes()).update(&block.fingerprint().0);
+            }
+            blocks.last().inspect(|(range, _)| bar.set_position(range.end * BLOCK));
+            take(blocks).await?;
+        }
+        Ok(digest.finalize())
+    }
+}
