@@ -311,6 +311,13 @@ class Checker:
     def _restored(self, event):
         self._judge_moment(self._disks[event["disk"]], _values(event["got"]), event, [P.SNAPSHOT], [P.SNAPSHOT])
 
+    def _captured(self, event):
+        """A snapshot or an image, which must be the disk as it was at some line from `since` to `until`."""
+        self._judge_moment(self._disks[event["disk"]], _values(event["got"]), event, event["promises"], event["promises"], earliest=event["since"])
+
+    def _reverted(self, event):
+        self._disks[event["disk"]].begin(_values(event["to"]), self._line)
+
     def _reopened(self, event):
         """The whole disk after a reopen, which is where its history begins again."""
         disk, values = self._disks[event["disk"]], _values(event["got"])
@@ -325,7 +332,7 @@ class Checker:
         disk.begin(values, self._line)
         disk.cleared = NEVER
 
-    def _judge_moment(self, disk, values, event, real, durable):
+    def _judge_moment(self, disk, values, event, real, durable, earliest=0):
         """Looks for a line at which every cell may have had its value. The loss or the snapshot lay between `since` and `until`."""
         spans, moments, undone = set(), [(0, event["until"])], None
         for cell, value in enumerate(values):
@@ -347,6 +354,8 @@ class Checker:
             return self._add(real, f"{disk.name} is a mix of older and newer blocks that it never was")
         self._add(set(real) - set(durable))
         latest, safe = moments[-1][1], max(moment for learnt, moment in disk.safe_moments if learnt < event["since"])
+        if latest < earliest:
+            undone = f"{disk.name} is as at line {latest}, before the command began at line {earliest}"
         self._add(durable, undone or (f"{disk.name} is as at line {latest}, before the drain or flush of line {safe}" if latest < safe else None))
         if event.get("is_calm"):
             age = self._times[event["since"]] - self._times[latest]

@@ -494,6 +494,107 @@ def image_changes(rig):
 # Sizes
 
 
+def _capture(rig, promise, disk, export, faults, *words):
+    """Runs a command that makes this export until it has, while the faults come and go. Returns the export's content."""
+
+    def run():
+        def attempt():
+            succeeded, output = rig.lab.attempt(*words)
+            return not succeeded and "already" not in output and (output or "it failed")
+
+        since = rig.record.count
+        rig.insist([promise], f"`{' '.join(words)}`", attempt)
+        return {"since": since, "until": rig.record.count}
+
+    with concurrent.futures.ThreadPoolExecutor() as threads:
+        command = threads.submit(run)
+        time.sleep(rig.draw.uniform(0, 0.3))
+        faults()
+    got = _must_have_content(rig, promise, disk, export)
+    rig.record.add("captured", disk=disk, promises=[promise], got=got, **command.result())
+    return got
+
+
+def _must_have_content(rig, promise, disk, export):
+    got = []
+    rig.insist([promise], "a whole read", lambda: got.extend(rig.content(disk, export=export) or []) or not got and export)
+    return got
+
+
+def _check_bitmap(rig, disk, taken, one, other):
+    uri = f"nbd+unix:///{disk}/{one}?socket={rig.lab.sockets[rig.draw.choice(rig.lab.hosts)]}"
+    mapped = subprocess.run(["nbdinfo", f"--map=qemu:dirty-bitmap:{other}", uri], capture_output=True, text=True, timeout=120)
+    cells = [[value for value, count in taken[name] for _ in range(count)] for name in (one, other)]
+    differing = {cell // CELLS for cell, (own, others) in enumerate(zip(*cells)) if own != others}
+    rig.figure("blocks that differ between snapshots", len(differing))
+    for offset, length, state in (map(int, line.split()[:3]) for line in mapped.stdout.splitlines()):
+        differing -= set(range(offset // BLOCK, (offset + length) // BLOCK) if state else [])
+    rig.observe([P.BITMAP], not mapped.returncode and not differing, f"{disk}/{one} calls {len(differing)} blocks clean that differ from {other} {mapped.stderr}")
+
+
+@episode(ANY)
+def snapshots(rig):
+    """Snapshots and an image are made of disks in use, while their holders crash or are delayed. Then come a power cut, reverts and deletes."""
+    lab, draw = rig.lab, rig.draw
+    rig.up()
+    rig.image("gold", Shape.whole(4))
+    rig.disk("clone", "gold", layout="layered")
+    rig.disk("blank", Shape.whole(4), layout="layered")
+    rig.boot(1)
+    taken = {disk: {} for disk in rig.disks}
+
+    def crash_of_holders(disk):
+        victims = rig.holders(disk)[: rig.replicas]
+        return lambda: (_crash(rig, victims), lab.start(*victims), rig.settle())
+
+    def delays():
+        with _delays(rig, 2, lab.hosts):
+            time.sleep(draw.uniform(0, 2))
+        rig.settle()
+
+    def check_all():
+        for disk, contents in taken.items():
+            for name, got in contents.items():
+                rig.observe([P.OWN_SNAPSHOT], _must_have_content(rig, P.OWN_SNAPSHOT, disk, f"{disk}/{name}") == got, f"{disk}/{name} has changed")
+                for other in contents:
+                    _check_bitmap(rig, disk, contents, name, other)
+
+    def take(disk, name, faults):
+        taken[disk][name] = _capture(rig, P.OWN_SNAPSHOT, disk, f"{disk}/{name}", faults, "disk", "snapshot", disk, name)
+
+    for disk in rig.disks:
+        take(disk, "first", crash_of_holders(disk))
+        take(disk, "second", delays)
+    _capture(rig, P.IMAGE_OF_DISK, "clone", "patched", crash_of_holders("clone"), "image", "create", "patched", "--from-disk", "clone")
+
+    take("blank", "last", lambda: None)
+    with rig.not_watching():
+        since = _cut_power(rig)
+        lab.start(*lab.etcd, *lab.hosts)
+        rig.reopen(rig.disks, since)
+    check_all()
+
+    with rig.not_watching():
+        for disk in rig.disks:
+            name = draw.choice(sorted(taken[disk]))
+            rig.must_run([P.REVERT], "disk", "revert", disk, name, "--force")
+            rig.record.add("reverted", disk=disk, to=taken[disk][name])
+        lab.power_off(*lab.hosts)
+        rig.crash_array()
+    lab.start(*lab.hosts)
+    rig.put_on_trial(P.REVERT)
+    rig.must_read([P.REVERT])
+    rig.boot(1)
+    for disk in rig.disks:
+        rig.must_run([P.OWN_SNAPSHOT], "disk", "delete-snapshot", disk, "first")
+        take(disk, "first", lambda: None)
+    check_all()
+    for disk, contents in taken.items():
+        for name in contents:
+            rig.must_run([P.OWN_SNAPSHOT], "disk", "delete-snapshot", disk, name)
+    rig.finish()
+
+
 def _snapshot(rig):
     if rig.lab.backend == "stand-in":
         return

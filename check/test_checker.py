@@ -229,6 +229,20 @@ def restored_as_it_never_was(story, is_wrong):
     return {P.SNAPSHOT}
 
 
+def snapshot_lacks_an_acknowledged_write(story, is_wrong):
+    old, new = story.write(), story.write()
+    since = story.add("command")
+    story.add("captured", since=since, until=since, promises=[P.OWN_SNAPSHOT], got=[[old if is_wrong else new, 1], [0, 1]])
+    return {P.OWN_SNAPSHOT}
+
+
+def write_outlives_a_revert(story, is_wrong):
+    old, new = story.write(), story.write()
+    story.add("reverted", to=[[old, 1], [0, 1]])
+    story.read(new if is_wrong else old)
+    return {P.OWN_CONTENT}
+
+
 def durable_flush_undone(story, is_wrong):
     story.add("switch", switch="durable-flush", on=is_wrong)
     story.write()
@@ -290,7 +304,7 @@ STORIES = [tell for tell in list(globals().values()) if getattr(tell, "__code__"
 
 class Test(unittest.TestCase):
     def test_each_violation_is_found_and_its_twin_passes(self):
-        self.assertEqual(len(STORIES), 33)
+        self.assertEqual(len(STORIES), 35)
         for tell in STORIES:
             for is_wrong in [False, True]:
                 with self.subTest(story=tell.__name__, is_wrong=is_wrong):
