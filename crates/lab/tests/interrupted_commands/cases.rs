@@ -26,7 +26,7 @@ const LAST_HOST: usize = HOSTS - 1;
 #[rustfmt::skip]
 pub const NOT_STOPPED: &[&str] = &[
     // These only read.
-    "status", "image list", "disk list", "disk check", "completions", "libvirt xml",
+    "status", "image list", "disk list", "disk check", "disk snapshots", "completions", "libvirt xml",
     // These write only to a local folder.
     "ca create", "ca enrol", "manual", "disk export",
     // This writes only a boot trace, which is a hint: no read can be wrong for it.
@@ -163,6 +163,17 @@ pub const CASES: &[Case] = &[
     case("disk adopt NAME --layered", volume, Kind::Volume, Kind::DISK),
     case("upgrade NAME.json", clone_of_version_0_1_0, Kind::Volume, Kind::DISK),
     case("image import NAME NAME.raw", raw_file, Kind::Nothing, Kind::IMAGE),
+    Case {
+        content: |_| content("vm"),
+        conclude: |site, name| lacks_snapshot(site, "vm", &format!("image:{name}")),
+        ..case("image create NAME --from-disk vm", |_, _| Ok(()), Kind::Nothing, Kind::IMAGE)
+    },
+    Case { conclude: snapshot_is_whole, ..case("disk snapshot NAME then", dirty_clone, Kind::CLONE, Kind::CLONE) },
+    Case {
+        conclude: |site, name| lacks_snapshot(site, name, "then"),
+        ..case("disk delete-snapshot NAME then", clone_with_snapshot, Kind::CLONE, Kind::CLONE)
+    },
+    Case { resets: true, ..case("disk revert NAME then", clone_with_snapshot, Kind::CLONE, Kind::CLONE) },
     case("image adopt NAME", volume, Kind::Volume, Kind::IMAGE),
     case("image index NAME", unindexed_image, UNINDEXED, Kind::IMAGE),
     case("image delete NAME", image, Kind::IMAGE, Kind::Nothing),
@@ -280,6 +291,26 @@ fn has_grown(site: &Site, name: &str) -> Result<()> {
 fn dirty_plain_clone(site: &Site, name: &str) -> Result<()> {
     site.run(&format!("disk clone {name} --from {GOLDEN} --plain"))?;
     write_and_hang_up(site, name)
+}
+
+/// The snapshot has the image's content, in blocks of its own.
+fn clone_with_snapshot(site: &Site, name: &str) -> Result<()> {
+    site.run(&format!("disk clone {name} --from {GOLDEN}"))?;
+    drop(site.write(LAST_HOST, name, &content(GOLDEN))?);
+    site.run(&format!("disk snapshot {name} then"))?;
+    write_and_hang_up(site, name)
+}
+
+fn snapshot_is_whole(site: &Site, name: &str) -> Result<()> {
+    let read = site.read(&format!("{name}/then"), crate::site::PATIENCE)?;
+    ensure!(read == Some(content(name)), "the snapshot of {name} is not what the disk was");
+    Ok(())
+}
+
+fn lacks_snapshot(site: &Site, disk: &str, name: &str) -> Result<()> {
+    let rows: Vec<Value> = serde_json::from_str(&site.query(&format!("disk snapshots {disk} --json"))?)?;
+    ensure!(rows.iter().all(|row| row["name"] != name), "{disk} still has the snapshot {name}");
+    Ok(())
 }
 
 /// The first half is the subject's own, and the second the image's.

@@ -72,11 +72,13 @@ fn invocations(text: &str) -> Vec<Vec<&str>> {
         };
         let words =
             words[start..].iter().take_while(|word| !word.starts_with(['>', '#', '\\']) && !word.starts_with("${"));
-        // A token has a fixed form, which its placeholders lack.
-        let is_token = |word: &str| word.to_lowercase().contains("token");
-        Some(
-            words.map(|word| if is_token(word) { "0123456789abcdef" } else { word.trim_matches(['[', ']']) }).collect(),
-        )
+        // A token and a size have fixed forms, which their placeholders lack.
+        let filled = words.map(|word| match *word {
+            "$size" => "1G",
+            _ if word.to_lowercase().contains("token") => "0123456789abcdef",
+            _ => word.trim_matches(['[', ']']),
+        });
+        Some(filled.collect())
     };
     text.split(['\n', ';', '|', '&', '(', ')']).filter_map(arguments).collect()
 }
