@@ -266,11 +266,12 @@ impl Claims<'_> {
     async fn clear_on_array(&self, claimed: &Claimed) -> Result<Option<String>> {
         let Claimed { name, claim } = claimed;
         self.retire(claim.volume).await?;
-        self.remove_folder(claimed.disk_id()).await?;
+        // The draft goes first, since its maker may still rename it to the disk's folder.
         if claim.stage != Stage::RemovingDisk {
             self.array.folder(FolderOp::RemoveFolder { folder: Folder::Draft(claimed.disk_id()) }).await?;
             self.remove_hints(claim.volume).await?;
         }
+        self.remove_folder(claimed.disk_id()).await?;
         if claim.fate == Fate::Deleted {
             return Ok(self.array.delete(name, claim.volume).await.map(|()| None)?);
         }

@@ -78,7 +78,16 @@ impl Operator {
         identities.extend(manifests.keys().chain(&disks));
         let (in_use, mut found) = (self.etcd.volumes_in_use().await?, Vec::new());
         for identity in identities.into_iter().filter(|identity| !in_use.contains_key(identity)) {
-            let head = if disks.contains(&identity) { self.heads_of(DiskId(identity.0)).await?.on_array } else { None };
+            let unreadable = || {
+                format!(
+                    "can't read {DISKS_FOLDER}/{identity} on the array, a disk that this cluster doesn't know; mend the \
+                     array, or remove that folder if it is not wanted"
+                )
+            };
+            let head = match disks.contains(&identity) {
+                true => self.heads_of(DiskId(identity.0)).await.with_context(unreadable)?.on_array,
+                false => None,
+            };
             if head.as_ref().is_none_or(|head| head.tenure != Tenure::Deleted) {
                 let manifest = self.manifest(manifests.get(&identity)).await;
                 let nameless = LeftOut { identity, name: None, manifest, head };
@@ -90,13 +99,28 @@ impl Operator {
 
     /// Its VMs may still be running, and those that read it by name would reach the new content.
     pub(super) async fn ensure_is_no_left_out_name(&self, name: &str) -> Result<()> {
-        let left_out = self.left_out_at_first.get_or_try_init(|| Box::pin(self.left_out())).await?;
+        if !self.unknown_names.get_or_try_init(|| Box::pin(self.names_in_unknown_manifests())).await?.contains(name) {
+            return Ok(());
+        }
+        let left_out = Box::pin(self.left_out()).await?;
         match left_out.iter().find(|it| matches!(it.content(), Some(Ok(manifest)) if manifest.name() == name)) {
             Some(it) => {
                 bail!("the array has {it}, which etcd doesn't know; choose another name, or see `blockpool status`")
             }
             None => Ok(()),
         }
+    }
+
+    /// This reads no folder, so one that is damaged or half removed stops no command that is about another name.
+    async fn names_in_unknown_manifests(&self) -> Result<BTreeSet<String>> {
+        let listed = manifests::list(&self.array).await?;
+        let (in_use, mut names) = (self.etcd.volumes_in_use().await?, BTreeSet::new());
+        for unknown in listed.iter().filter(|it| !in_use.contains_key(&it.volume)) {
+            if let Some(Newest { content: Ok(manifest), .. }) = self.manifest(Some(unknown)).await {
+                names.insert(manifest.name().into());
+            }
+        }
+        Ok(names)
     }
 
     /// Indexes, traces, drafts and the memories of names. Each one's name ends in the identity that its own follows from.

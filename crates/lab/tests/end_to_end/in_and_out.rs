@@ -189,6 +189,21 @@ fn commands_that_run_at_once_share_no_name() {
     (0..6).for_each(|index| cluster.assert_holds(index % 3, &format!("vm-{index}"), &image));
 }
 
+/// The loser of such a race leaves one for a moment.
+#[test]
+fn a_nameless_folder_without_a_head_stops_only_what_might_harm_it() {
+    let cluster = Cluster::with(|spec| spec.backend = blockpool_lab::cluster::Backend::Files);
+    let image = random_bytes(1, MIB);
+    cluster.import("golden", &image);
+    cluster.import("other", &image);
+    let folder = "_blockpool-disks/00000000000000ab";
+    std::fs::create_dir_all(cluster.volumes_dir().join(folder).join("head")).unwrap();
+
+    cluster.ok("disk clone vm --from golden");
+    cluster.assert_holds(0, "vm", &image);
+    assert!(cluster.fails("image delete other").contains(folder));
+}
+
 #[test]
 fn write_through_is_switched_while_a_client_writes() {
     let cluster = Cluster::start();
