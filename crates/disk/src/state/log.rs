@@ -231,13 +231,16 @@ impl Log {
         (end, Fill::Below)
     }
 
-    /// Appending these to an empty log gives the same cuts.
-    pub fn into_pieces(self, piece_writes: usize) -> Vec<Piece> {
-        let mut pieces: Vec<Piece> = Vec::new();
-        for Cut { entries, charge, since, .. } in self.cuts {
+    /// Appending these to an empty log gives the same content. Cuts are joined as long as they have no more than
+    /// `cut_writes`. Each owner begins one and a batch takes only one, so a disk that keeps moving needs that to catch up.
+    pub fn into_pieces(self, piece_writes: usize, cut_writes: usize) -> Vec<Piece> {
+        let (mut pieces, mut room) = (Vec::<Piece>::new(), None);
+        for Cut { entries, charge, since, .. } in self.cuts.into_iter().filter(|cut| !cut.entries.is_empty()) {
+            let room_if_joined = room.and_then(|room: usize| room.checked_sub(entries.len()));
+            room = room_if_joined.or(cut_writes.checked_sub(entries.len()));
             for (index, (start, entry)) in entries.into_iter().enumerate() {
                 if index.is_multiple_of(piece_writes) {
-                    let mut starts_cut = index == 0;
+                    let mut starts_cut = index == 0 && room_if_joined.is_none();
                     if planted!(CopyCutsAnywhere) {
                         starts_cut = true;
                     }
@@ -275,6 +278,7 @@ mod tests {
         fn a_log_has_the_newest_writes_above_its_mark(
             writes in prop::collection::vec((0..BLOCKS, 1..6u64, 0..3u8, prop::bool::weighted(0.2)), 1..30),
             mark in 0..30u64,
+            cut_writes in prop_oneof![Just(0), 1..12usize],
         ) {
             let (store, usage) = (Store::new(1 << 20), Usage::default());
             let (mut log, mut expected) = (Log::default(), vec![None; BLOCKS as usize]);
@@ -294,8 +298,14 @@ mod tests {
             prop_assert_eq!(log.survey(2..BLOCKS - 1), fills.take(BLOCKS as usize - 1).skip(2).collect());
 
             let (cuts, mut copy) = (log.cuts(), Log::default());
-            (1..).zip(log.into_pieces(2)).for_each(|(sequence, piece)| copy.append(Time::default(), sequence, piece));
-            prop_assert_eq!((copy.cuts(), copy.read(0..BLOCKS), copy.bytes()), (cuts, expected, usage.bytes()));
+            let longest = log.cuts.iter().map(|cut| cut.entries.len()).fold(2 * cut_writes, usize::max);
+            let fits_in_one = log.entries() <= cut_writes;
+            let pieces = log.into_pieces(2, cut_writes);
+            (1..).zip(pieces).for_each(|(sequence, piece)| copy.append(Time::default(), sequence, piece));
+            prop_assert_eq!((copy.read(0..BLOCKS), copy.bytes()), (expected, usage.bytes()));
+            prop_assert!(cut_writes > 0 || copy.cuts() == cuts);
+            prop_assert!(!fits_in_one || copy.cuts() <= 1);
+            prop_assert!(copy.cuts.iter().all(|cut| cut.entries.len() <= longest));
             drop(copy);
             prop_assert_eq!((usage.bytes(), usage.entries(), store.pinned_bytes()), (0, 0, 0));
         }

@@ -75,7 +75,7 @@ impl Mirror {
             leased_until = Time::default();
         }
         let since = self.log.oldest().map(|cut| cut.since);
-        let pieces = self.log.into_pieces(shared.memory.piece_writes);
+        let pieces = self.log.into_pieces(shared.memory.piece_writes, shared.memory.cut_writes);
         Sealed { leased_until, ..Sealed::new(shared.io.now(), self.rank, self.mark, pieces, since) }
     }
 }

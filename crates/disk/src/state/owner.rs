@@ -152,8 +152,12 @@ impl Owner {
     pub fn seal(self, shared: &Shared) -> (Sealed, Vec<(ConnectionId, Option<u64>)>) {
         let mark = self.marks.as_ref().map_or(self.head.base, |marks| marks.newest().position());
         let oldest_write = self.log.oldest().map(|cut| cut.since);
-        let (mut pieces, mut parts) = (self.log.into_pieces(shared.memory.piece_writes), Vec::new());
-        for pending in self.stream.end(shared) {
+        let uncommitted = self.stream.end(shared);
+        // They may go on with the last cut, which must stay within its bound (D5).
+        let more_writes = uncommitted.iter().map(|pending| pending.piece.entries().len()).sum();
+        let cut_writes = shared.memory.cut_writes.saturating_sub(more_writes);
+        let (mut pieces, mut parts) = (self.log.into_pieces(shared.memory.piece_writes, cut_writes), Vec::new());
+        for pending in uncommitted {
             pieces.push(pending.piece);
             parts.extend(pending.parts);
         }

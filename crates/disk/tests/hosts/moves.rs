@@ -51,6 +51,17 @@ fn a_guest_that_is_restarted_elsewhere_whenever_it_stalls_gets_to_write() {
 }
 
 #[test]
+fn a_disk_whose_owners_each_log_only_one_batch_catches_up() {
+    let mut rig = Rig::of(3);
+    let disk = rig.create_plain();
+    rig.hang(|it| it.is_write);
+    assert_eq!(hop(&mut rig, disk, 60, 2, 200), 120);
+    free_array(&mut rig);
+    hop(&mut rig, disk, 12, 2, 60);
+    assert!(rig.unlogged_blocks(1, disk) <= 6, "{} blocks are unlogged", rig.unlogged_blocks(1, disk));
+}
+
+#[test]
 fn the_guest_of_a_log_that_is_too_long_for_its_new_host_never_stalls_for_long() {
     let mut rig = Rig::with_memory(&[256 << 20, 64 << 20, 256 << 20]);
     let disk = rig.create_plain();
