@@ -882,7 +882,7 @@ def _power_cut(rig, is_calm=False, staying_off=None):
         _probe(rig, P.WAITS, rig.draw.sample(rig.disks, 2), seconds=2)
         rig.put_on_trial()
         if staying_off:  # That lets the reopen give the host's log up, and fences nothing.
-            rig.must_run([P.STAYS_OFF], "forget", staying_off)
+            rig.must_run([P.STAYS_OFF], "forget", staying_off, "--keep-certificate")
         rig.reopen(rig.disks, since, is_calm=is_calm)
     rig.start_guests()
 

@@ -155,6 +155,31 @@ async fn a_full_queue_drops_the_newest_messages_and_the_rest_arrive_in_order() {
     assert!(matches!(inputs[..], [Input::LinkDown { peer: B }]));
 }
 
+#[tokio::test]
+async fn a_revocation_cuts_a_link_whichever_end_has_dialled_it() {
+    let ours = Cluster::new();
+    for is_caller_revoked in [false, true] {
+        let (caller, callee, mut a, mut b) = (ours.host(), ours.host(), End::new(A), End::new(B));
+        let dial = a.next_dial(numbered(0));
+        let (dialled, answered) = link(&caller, &callee, B).await.unwrap();
+        let late = link(&caller, &callee, B).await.unwrap();
+        a.links.handle_dialled(dial, dialled.through(&caller.gate), &mut a.buffers);
+        b.links.handle_answered(answered.through(&callee.gate).unwrap(), &mut b.buffers);
+        while b.turn().is_empty() {
+            assert!(a.turn().is_empty());
+        }
+
+        let (judge, revoked, late) =
+            if is_caller_revoked { (callee, caller, late.1) } else { (caller, callee, late.0) };
+        judge.gate.revoke([revoked.serial().unwrap()]);
+        assert!(late.through(&judge.gate).is_err());
+        for end in [&mut a, &mut b] {
+            let inputs = std::iter::repeat_with(|| end.turn()).find(|inputs| !inputs.is_empty()).unwrap();
+            assert!(matches!(inputs[..], [Input::LinkDown { .. }]), "{inputs:?}");
+        }
+    }
+}
+
 #[test]
 fn each_failed_dial_is_reported_and_the_next_waits_longer_up_to_a_bound() {
     let mut a = End::new(A);

@@ -10,6 +10,7 @@ use blockpool_array::{Array, Operation, Outcome};
 use blockpool_block::{ArrayOp, BLOCK_BYTES, Folder, FolderOp, Incarnation};
 use blockpool_cluster::etcd::Etcd;
 use blockpool_cluster::links::{self, Dial};
+use blockpool_cluster::tls::Gate;
 use blockpool_disk::{EtcdOp, Work};
 use futures::FutureExt;
 use rustls::ClientConfig;
@@ -36,6 +37,7 @@ pub struct BackgroundIo {
     pub compute: Compute,
     pub addresses: Addresses,
     pub tls: Arc<ClientConfig>,
+    pub gate: Gate,
     pub stats: BackgroundStats,
 }
 
@@ -108,13 +110,13 @@ impl BackgroundIo {
     }
 
     pub fn dial(&self, dial: Dial) {
-        let (me, addresses, tls) = (self.me, self.addresses.clone(), self.tls.clone());
+        let (me, addresses, tls, gate) = (self.me, self.addresses.clone(), self.tls.clone(), self.gate.clone());
         self.run(async move {
             if !dial.after.is_zero() {
                 tokio::time::sleep(dial.after).await;
             }
             let attempt = async { links::dial(tls, addresses.find(dial.peer).await?, me, dial.peer, dial.lane).await };
-            Event::Dialled(dial, attempt.await.map(Box::new))
+            Event::Dialled(dial, attempt.await.and_then(|greeted| greeted.through(&gate)).map(Box::new))
         });
     }
 

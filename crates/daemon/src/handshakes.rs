@@ -13,7 +13,7 @@ use blockpool_array::Array;
 use blockpool_block::{DiskId, Incarnation};
 use blockpool_cluster::links::{self, Answer, Caller, Question};
 use blockpool_cluster::socket::Established;
-use blockpool_cluster::tls::Knock;
+use blockpool_cluster::tls::{Gate, Knock, Pass};
 use blockpool_disk::{Command, CommandError};
 use blockpool_nbd::{DirtyBitmap, ExportInfo, Exports, Handshake, Outcome, Tls};
 use rustls::ServerConfig;
@@ -39,6 +39,7 @@ pub struct Handshakes {
     /// Told when an operator asks the host to leave.
     pub evacuation: Arc<Notify>,
     pub background: Handle,
+    pub gate: Gate,
 }
 
 impl Handshakes {
@@ -79,10 +80,13 @@ impl Handshakes {
     ) -> io::Result<()> {
         heard.await_first_bytes(&socket, Some(knock)).await?;
         match links::answer(tls, socket, me).await? {
-            Caller::Host(greeted) => self.mailbox.post(Event::Answered(Box::new(greeted))),
+            Caller::Host(greeted) => self.mailbox.post(Event::Answered(Box::new(greeted.through(&self.gate)?))),
             Caller::Operator(stream) => {
-                let background = self.background.clone();
-                background.spawn(links::serve_operator(stream, move |question| self.clone().answer(question)));
+                let (pass, background) = (self.gate.admit(&stream)?, self.background.clone());
+                background.spawn(async move {
+                    let _pass = pass;
+                    links::serve_operator(stream, move |question| self.clone().answer(question)).await
+                });
             }
         }
         Ok(())
@@ -122,6 +126,10 @@ impl Handshakes {
                 Ok(mishap) => mishap.map_or(Ok(()), |mishap| Err(mishap.to_string())),
                 Err(error) => Err(error.to_string()),
             })),
+            Question::Refuse(revoked) => {
+                self.gate.revoke(revoked);
+                Some(Answer::Noted)
+            }
             Question::Leave => {
                 self.evacuation.notify_one();
                 self.mailbox.ask(Event::Leave).await.map(|()| Answer::Left)
@@ -167,9 +175,10 @@ impl Handshakes {
         match handshake.negotiate(&mut socket, &mut self.clone(), Tls::Required).await? {
             Outcome::StartTls => {
                 let stream = TlsStream::from(blockpool_cluster::tls::accept(tls, socket).await?);
+                let pass = self.gate.admit(&stream)?;
                 // The set ends its task if this exchange is ended.
                 let (mut rest, background) = (JoinSet::new(), self.background.clone());
-                rest.spawn_on(self.negotiate(handshake, stream, Tls::Started), &background);
+                rest.spawn_on(self.negotiate(handshake, stream, Some(pass)), &background);
                 rest.join_next().await.expect("it has a task")?
             }
             _ => Ok(()),
@@ -179,12 +188,19 @@ impl Handshakes {
     async fn greet_client(self, mut stream: impl ClientStream, heard: Heard) -> io::Result<()> {
         let handshake = Handshake::greet(&mut stream).await?;
         heard.note();
-        self.negotiate(handshake, stream, Tls::Off).await
+        self.negotiate(handshake, stream, None).await
     }
 
-    async fn negotiate(mut self, mut handshake: Handshake, mut stream: impl ClientStream, tls: Tls) -> io::Result<()> {
+    /// A client has a pass if it has started TLS.
+    async fn negotiate(
+        mut self,
+        mut handshake: Handshake,
+        mut stream: impl ClientStream,
+        pass: Option<Pass>,
+    ) -> io::Result<()> {
+        let tls = if pass.is_some() { Tls::Started } else { Tls::Off };
         if let Outcome::Transmit(client) = handshake.negotiate(&mut stream, &mut self, tls).await? {
-            self.mailbox.post(Event::Client(stream.try_into()?, Box::new(client)));
+            self.mailbox.post(Event::Client(stream.try_into()?.with_pass(pass), Box::new(client)));
         }
         Ok(())
     }

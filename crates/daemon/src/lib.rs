@@ -35,6 +35,7 @@ mod opened;
 mod overrun;
 mod process;
 mod recovery;
+mod revocations;
 mod sweeper;
 #[cfg(test)]
 mod testing;

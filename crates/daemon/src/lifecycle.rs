@@ -14,8 +14,8 @@ use super::listeners::Listeners;
 use super::mailbox::{Event, Mailbox};
 use super::recovery::Presence;
 use super::sweeper::{Stranded, Sweeper};
-use super::{metrics, name, process};
-use anyhow::ensure;
+use super::{metrics, name, process, revocations};
+use anyhow::anyhow;
 use blockpool_array::notices::{Daemon, Notices};
 use blockpool_array::{Array, ArrayConfig, Error as ArrayFailure};
 use blockpool_block::{CellMembers, ClusterId, Incarnation, Member, VisitId};
@@ -47,6 +47,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     // All that a bad configuration can break comes first, so that a daemon that can't serve changes nothing in etcd.
     let credentials = config.credentials()?;
     let (dial_tls, port_tls) = (credentials.client()?, credentials.cluster_server()?);
+    let (certificate, gate) = (credentials.serial()?, credentials.gate.clone());
     let beyond_loopback = host.nbd_listen.is_some_and(|address| !address.ip().is_loopback());
     let nbd_tls = beyond_loopback.then(|| credentials.nbd_server()).transpose()?;
     let agent = fence_agent::configured(config.array.fence())?;
@@ -67,10 +68,14 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     };
     let register = async || etcd.register_if(&host.name, host.domain(), &whereabouts, config.replicas, &is_free).await;
     let me = until_etcd_answers(register).await?;
+    until_etcd_answers(async || etcd.record_certificate(&certificate, &host.name).await).await?;
+    // A command that revokes after this finds the host registered, and tells it.
+    gate.revoke(until_etcd_answers(async || etcd.revoked().await).await?);
     let Whereabouts { address, is_forwarded, .. } = whereabouts;
     let daemon = Daemon { name: host.name.clone(), run: me.run, address, is_forwarded };
     let membership = join(&etcd, me, host).await?;
-    let presence = Presence::begin(array.clone(), cluster, etcd.clone(), daemon, membership.members()).await;
+    let presence =
+        Presence::begin(array.clone(), cluster, etcd.clone(), daemon, certificate, membership.members()).await;
 
     let (mailbox, addresses, evacuation) = (Mailbox::new()?, Addresses::new(etcd.clone()), Arc::<Notify>::default());
     tokio::spawn(follow_members(membership.members(), addresses.clone(), mailbox.clone()));
@@ -94,6 +99,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
         home_locks: HomeLocks::new(array.clone()),
         evacuation: evacuation.clone(),
         background: Handle::current(),
+        gate: gate.clone(),
     };
     let mut nbd = JoinSet::new();
     nbd.spawn(handshakes.clone().serve_nbd_unix(listeners.nbd_unix));
@@ -111,6 +117,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
         mailbox: mailbox.clone(),
         membership,
         presence,
+        own_revocation: tokio::spawn(revocations::follow(etcd.clone(), gate.clone())),
         nbd,
         nbd_socket: host.nbd_socket.clone(),
     };
@@ -126,6 +133,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
         compute: Compute::start()?,
         addresses,
         tls: dial_tls,
+        gate,
         stats: BackgroundStats::default(),
     };
     let (replicas, memory_bytes, sharing) = (config.replicas, usize::try_from(host.memory)?, host.sharing);
@@ -168,6 +176,7 @@ async fn find_cluster(config: &Config, credentials: &Credentials) -> anyhow::Res
         match look.await {
             Ok(Some(found)) => return Ok(found),
             Ok(None) => tracing::warn!("waiting to start: {}", EtcdError::Empty),
+            Err(error @ EtcdError::Revoked) => return Err(error.into()),
             Err(error) if error.is_transient() => tracing::warn!("waiting to start: {error}"),
             Err(error) => return Err(error.into()),
         }
@@ -263,6 +272,7 @@ struct Departure {
     mailbox: Mailbox,
     membership: Membership,
     presence: Presence,
+    own_revocation: JoinHandle<()>,
     nbd: JoinSet<()>,
     nbd_socket: PathBuf,
 }
@@ -274,23 +284,25 @@ impl Departure {
         [mut terminate, mut interrupt]: [Signal; 2],
         evacuation: Arc<Notify>,
     ) -> anyhow::Result<()> {
-        let has_cluster_ended = tokio::select! {
-            _ = terminate.recv() => false,
-            _ = interrupt.recv() => false,
-            () = evacuation.notified() => false,
-            () = self.presence.until_cluster_ends() => true,
+        let outcome = tokio::select! {
+            _ = terminate.recv() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
+            () = evacuation.notified() => Ok(()),
+            _ = &mut self.own_revocation => Err(EtcdError::Revoked.into()),
+            () = self.presence.until_cluster_ends() => {
+                Err(anyhow!("the array has passed to a new cluster; start this daemon again to join that"))
+            }
         };
         tracing::info!("leaving: putting all that this host holds on the array");
         tell_systemd(NotifyState::Stopping);
         self.membership.set_leaving();
         let _ = std::fs::remove_file(&self.nbd_socket);
         self.nbd.shutdown().await;
-        self.leave(!has_cluster_ended).await;
+        self.leave(outcome.is_ok()).await;
         _ = tokio::join!(self.membership.leave(), self.presence.end(), sleep(LAST_WORDS));
         tracing::info!("left");
         self.mailbox.post(Event::Exit);
-        ensure!(!has_cluster_ended, "the array has passed to a new cluster; start this daemon again to join that");
-        Ok(())
+        outcome
     }
 
     async fn leave(&self, may_linger: bool) {

@@ -22,7 +22,7 @@ pub async fn check_is_free(last: &HostEntry, host: &HostConfig, port: &TcpListen
     ensure!(
         address == host.advertised(),
         "the name {name} belongs to the host at {address}; choose another host.name, or if this is that host at a new \
-         address, run `blockpool forget {name}` first"
+         address, run `blockpool forget {name} --keep-certificate` first"
     );
     // A copied configuration may advertise another machine's address. If the call comes here, it is hung up on.
     // A refusal proves nothing, since it may come from a firewall or from a port forward that is down.
@@ -68,7 +68,7 @@ pub async fn check_may_set_replicas(
     if let Some(other) = others.iter().find(|other| other.wished_replicas.unwrap_or(other.replicas) != mine) {
         bail!(
             "replicas is {mine} here but {agreed} in the cluster; it changes only once every host has been started with \
-             {mine}, and {} has not; `blockpool forget` those that are off",
+             {mine}, and {} has not; for those that are off, run `blockpool forget HOST --keep-certificate`",
             other.name
         );
     }

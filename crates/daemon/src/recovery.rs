@@ -5,6 +5,7 @@ use blockpool_array::notices::{Answer, Call, Daemon, LOOK_EVERY, Notices};
 use blockpool_array::{Array, Error};
 use blockpool_block::{ClusterId, Incarnation};
 use blockpool_cluster::etcd::{Etcd, Roster, host_id};
+use blockpool_cluster::tls::Serial;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +31,7 @@ pub struct Presence {
 struct Signer {
     notices: Notices,
     me: Daemon,
+    certificate: Serial,
 }
 
 type Sightings = HashMap<Incarnation, Sighting>;
@@ -55,9 +57,10 @@ impl Presence {
         cluster: ClusterId,
         etcd: Etcd,
         me: Daemon,
+        certificate: Serial,
         members: watch::Receiver<Arc<Roster>>,
     ) -> Presence {
-        let signer = Signer { notices: Notices::new(array.clone(), cluster), me };
+        let signer = Signer { notices: Notices::new(array.clone(), cluster), me, certificate };
         let has_arrived = matches!(timeout(SIGN_WITHIN, signer.arrive()).await, Ok(Ok(())));
         let ((ends, has_ended), mut tasks) = (watch::channel(false), JoinSet::new());
         let (answered, quick_looks) = Default::default();
@@ -74,16 +77,17 @@ impl Presence {
     /// Only once nothing depends on this daemon.
     pub async fn end(mut self) {
         self.tasks.shutdown().await;
-        let Signer { notices, me } = &self.signer;
+        let Signer { notices, me, .. } = &self.signer;
         _ = timeout(SIGN_WITHIN, notices.sign_out_if(|it| (&it.name, it.run) == (&me.name, me.run))).await;
     }
 }
 
 impl Signer {
     async fn arrive(&self) -> Result<(), Error> {
-        let Signer { notices, me } = self;
+        let Signer { notices, me, certificate } = self;
         tokio::try_join!(notices.sign_in(me), notices.keep_host_number(host_id(&me.name), &me.name))?;
-        notices.sign_out_if(|daemon| self.supersedes(daemon)).await
+        notices.sign_out_if(|daemon| self.supersedes(daemon)).await?;
+        notices.keep_certificate(certificate, &me.name).await
     }
 
     /// Any other daemon with this one's name and address has ended (see `name`).
@@ -137,7 +141,7 @@ impl Listener {
     }
 
     async fn look(&mut self) -> Result<(), Error> {
-        let Signer { notices, me } = &self.signer;
+        let Signer { notices, me, .. } = &self.signer;
         let calls = HashSet::from_iter(notices.calls().await?);
         if !calls.is_empty() && notices.has_ended().await? {
             // Heads decide what this daemon may do to a disk, so it can't harm the next cluster by leaving.

@@ -6,7 +6,6 @@
 use super::snapshots::SnapshotCommand;
 use super::stored::{FolderArguments, ReadingCommand, ToleranceArguments};
 use blockpool_block::Token;
-use blockpool_cluster::tls;
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -56,7 +55,7 @@ pub enum Command {
     /// It refuses if an old daemon's etcd still answers. Otherwise those daemons put their writes on the array and end,
     /// and every image and disk that the array describes gets its name back. If it is interrupted, run it again.
     Recover {
-        /// Take the hosts that don't answer for gone, as `blockpool forget` does
+        /// Take the hosts that don't answer for gone. Their certificates stay valid until `blockpool forget`
         // Frees their names for new machines, and lets a reopen go on without them. Off, since a silent host may hold
         // the only copy of a write. Use it when those hosts are known to be lost (journal/recovering-names-only.md).
         #[arg(long)]
@@ -92,9 +91,9 @@ pub enum Command {
     /// The package's hook attaches, hands over and detaches them as the VMs start, migrate and stop.
     #[command(subcommand)]
     Libvirt(crate::libvirt::Command),
-    /// Make the cluster's certificates
+    /// Make and revoke the cluster's certificates
     #[command(subcommand)]
-    Ca(CaCommand),
+    Ca(super::certificates::CaCommand),
     /// Write the manual pages into a folder
     #[command(hide = true)]
     Manual { dir: PathBuf },
@@ -134,10 +133,15 @@ pub enum ClusterCommand {
         #[arg(long)]
         disconnect: bool,
     },
-    /// Stop missing a host that is gone for good
+    /// Stop missing a host that is gone for good, and revoke its certificate
     Forget {
         /// The host's name
         host: String,
+        /// It will come back as it is, so revoke nothing
+        // Saves joining or enrolling the host again. Off, since whoever gets a retired machine could delete disks with its
+        // key. Use it for a host that is only switched off, or gets a new address (journal/revocation.md).
+        #[arg(long)]
+        keep_certificate: bool,
     },
     /// Vouch that a dead host can't write to the array any more
     ///
@@ -592,53 +596,8 @@ pub enum DiskCommand {
     },
 }
 
-#[derive(Subcommand)]
-pub enum CaCommand {
-    /// Create the cluster's certificate authority
-    Create {
-        /// A folder for its keys
-        dir: PathBuf,
-    },
-    /// Make a key and a certificate for a host, an operator, an etcd member or an NBD client
-    Enrol {
-        /// Whom it is for
-        name: String,
-        /// The authority's folder
-        #[arg(long, value_name = "DIR")]
-        ca: PathBuf,
-        /// Where to write them; for a host or an operator, this is what tls.dir names
-        #[arg(long, value_name = "DIR")]
-        out: PathBuf,
-        /// What it may do
-        #[arg(long, default_value = "host")]
-        role: CertRole,
-        /// A DNS name or IP address that is dialled to reach it; for etcd, and for a host that serves NBD over TCP
-        #[arg(long = "address", value_name = "ADDRESS")]
-        addresses: Vec<String>,
-    },
-}
-
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum Switch {
     On,
     Off,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
-pub enum CertRole {
-    Host,
-    Operator,
-    Etcd,
-    NbdClient,
-}
-
-impl From<CertRole> for tls::CertRole {
-    fn from(role: CertRole) -> tls::CertRole {
-        match role {
-            CertRole::Host => tls::CertRole::Host,
-            CertRole::Operator => tls::CertRole::Operator,
-            CertRole::Etcd => tls::CertRole::Etcd,
-            CertRole::NbdClient => tls::CertRole::NbdClient,
-        }
-    }
 }

@@ -1,7 +1,7 @@
 //! Commands about one host.
 
 use super::waits::patience;
-use super::{Operator, notice, some_of};
+use super::{Operator, notice, on_array, some_of};
 use anyhow::{Context, Result, anyhow, ensure};
 use blockpool_block::{Incarnation, SessionId};
 use blockpool_cluster::etcd::HostEntry;
@@ -13,12 +13,19 @@ use tokio::time::{sleep, timeout};
 
 /// A writer process that is alive answers in under a second. Without an answer, the operator's word stands.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
-const MARK_WITHIN: Duration = Duration::from_secs(30);
 /// A host with nothing in its way has left well within this.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(5);
 /// Outlasts the membership of a daemon that has ended without giving it up.
 const ENDED_WITHIN: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(200);
+
+/// What becomes of a forgotten host's certificate.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Trust {
+    Revoke,
+    /// Its daemon then undoes the forgetting by joining again.
+    Keep,
+}
 
 impl Operator {
     /// The operator's word of R12: no process of this host but the one that runs now can write to the array. Gives the
@@ -122,13 +129,21 @@ impl Operator {
         Ok(())
     }
 
-    /// For a host that is gone for good: it no longer counts, or is missed. Its daemon undoes this by joining again.
-    pub async fn forget(&self, name: &str) -> Result<()> {
+    /// For a host that is gone for good: it no longer counts, or is missed.
+    pub async fn forget(&self, name: &str, trust: Trust) -> Result<()> {
         let entry = self.host(name).await?;
+        let holdings = self.holdings().await?;
         ensure!(self.running(&entry).await?.is_empty(), "{name} is running; evacuate it first");
         ensure!(self.etcd.retire(&entry).await?, "{name} has just started again; evacuate it first");
         // If this fails, `blockpool recover` will only name one host too many.
         _ = timeout(ANSWER_WITHIN, self.notices.sign_out(name)).await;
+        match trust {
+            Trust::Keep => {}
+            Trust::Revoke if self.speaks_as(name, &holdings)? => notice(&format!(
+                "{name} keeps its certificate, which this command uses; if it is gone for good, run this on another host"
+            )),
+            Trust::Revoke => self.revoke_host(name, &holdings).await?,
+        }
         if self.list_disks().await?.iter().flat_map(|disk| &disk.unfenced).any(|host| host == name) {
             notice(&format!(
                 "{name} is still not fenced, and disks wait for that; if it is off, run `blockpool fence {name} --powered-off`"
@@ -150,8 +165,4 @@ impl Operator {
         running.dedup();
         Ok(running)
     }
-}
-
-async fn on_array<T>(work: impl Future<Output = Result<T, blockpool_array::Error>>) -> Result<T> {
-    Ok(timeout(MARK_WITHIN, work).await.ok().context("it doesn't answer")??)
 }

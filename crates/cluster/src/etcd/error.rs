@@ -40,6 +40,10 @@ pub enum EtcdError {
     ChangedAmidUpgrade,
     #[error("replicas is {mine} here but {agreed} on the running hosts; to change it, stop every host first")]
     ReplicasDiffer { mine: usize, agreed: usize },
+    #[error(
+        "this machine's certificate has been revoked; it needs a new one, from `blockpool join` or `blockpool ca enrol`"
+    )]
+    Revoked,
     #[error("another daemon has registered under this host's name")]
     Superseded,
     #[error("this host's name has the same hash as {0}, so the two can't be told apart; choose another host.name")]
@@ -56,6 +60,7 @@ impl EtcdError {
                 | EtcdError::Restored
                 | EtcdError::Replaced
                 | EtcdError::Recovering
+                | EtcdError::Revoked
         )
     }
 }
@@ -68,6 +73,7 @@ impl From<etcd_client::Error> for EtcdError {
         }
         // The outer errors only say "transport error".
         let causes = std::iter::successors(std::error::Error::source(status), |cause| cause.source());
-        EtcdError::Unreachable(causes.last().map_or_else(|| status.message().to_owned(), ToString::to_string))
+        let why = causes.last().map_or_else(|| status.message().to_owned(), ToString::to_string);
+        if why.contains("CertificateRevoked") { EtcdError::Revoked } else { EtcdError::Unreachable(why) }
     }
 }

@@ -3,6 +3,7 @@
 mod array;
 mod catalog;
 mod cells;
+mod certificates;
 mod client;
 mod endpoints;
 mod error;
@@ -16,6 +17,7 @@ mod upgrade;
 mod witnesses;
 
 pub use catalog::{Claim, Claimed, Fate, FormerDisk, Name, Named, Stage};
+pub use certificates::Holding;
 pub use client::Etcd;
 pub use error::EtcdError;
 pub use membership::{LiveHost, Membership, Roster};

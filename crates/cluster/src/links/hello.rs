@@ -1,7 +1,7 @@
 //! How a connection to a host's port begins: TLS, then a hello that says who is at each end.
 
 use super::frame::{read_json, write_json};
-use crate::tls::{CertRole, accept};
+use crate::tls::{CertRole, Gate, Pass, accept};
 use blockpool_block::Incarnation;
 use blockpool_host::{Message, PROTOCOL_VERSION};
 use rustls::{ClientConfig, ServerConfig};
@@ -65,6 +65,14 @@ pub struct Greeted {
     pub(super) peer: Incarnation,
     pub lane: Lane,
     pub(super) stream: TlsStream<TcpStream>,
+    pub(super) pass: Option<Pass>,
+}
+
+impl Greeted {
+    /// The link then ends when the other host's certificate is revoked.
+    pub fn through(self, gate: &Gate) -> io::Result<Greeted> {
+        Ok(Greeted { pass: Some(gate.admit(&self.stream)?), ..self })
+    }
 }
 
 pub enum Caller {
@@ -83,7 +91,7 @@ pub async fn dial(
 ) -> io::Result<Greeted> {
     let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
     tune_link(&socket)?;
-    Ok(Greeted { peer: to, lane, stream: greet(tls, socket, CallFor::Link { from, to, lane }).await? })
+    Ok(Greeted { peer: to, lane, stream: greet(tls, socket, CallFor::Link { from, to, lane }).await?, pass: None })
 }
 
 pub(super) async fn greet(
@@ -115,7 +123,7 @@ pub async fn answer(tls: Arc<ServerConfig>, socket: TcpStream, me: Incarnation) 
             CallFor::Operator => Ok(Caller::Operator(stream.into())),
             CallFor::Link { from, lane, .. } => {
                 tune_link(stream.get_ref().0)?;
-                Ok(Caller::Host(Greeted { peer: from, lane, stream: stream.into() }))
+                Ok(Caller::Host(Greeted { peer: from, lane, stream: stream.into(), pass: None }))
             }
         }
     };

@@ -3,7 +3,7 @@
 use super::frame::{read_json, write_json};
 use super::health::ArrayHealth;
 use super::hello::{CallFor, greet};
-use crate::tls::Credentials;
+use crate::tls::{Credentials, Serial};
 use blockpool_block::{DiskId, DiskRecord, Fingerprint, Image, Incarnation, SessionId, Token, Volume};
 use blockpool_disk::{Command, CommandError, Outcome};
 use serde::{Deserialize, Serialize};
@@ -75,6 +75,8 @@ pub enum Question {
     Leave,
     /// Is this volume in its place, and can it be read, as this host sees the array?
     Inspect(Volume),
+    /// These certificates have been revoked. The answer comes once their connections are cut.
+    Refuse(Vec<Serial>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -150,6 +152,11 @@ impl HostClient {
     /// Returns as soon as the loading has been asked for.
     pub async fn warm(&self, image: Image) -> io::Result<()> {
         let Answer::Noted = self.ask(Question::Warm(image)).await? else { return Err(wrong_answer()) };
+        Ok(())
+    }
+
+    pub async fn refuse(&self, revoked: Vec<Serial>) -> io::Result<()> {
+        let Answer::Noted = self.ask(Question::Refuse(revoked)).await? else { return Err(wrong_answer()) };
         Ok(())
     }
 

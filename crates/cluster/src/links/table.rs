@@ -2,7 +2,7 @@
 
 use super::frame::{self, Splitter};
 use super::hello::{Greeted, Lane};
-use crate::socket::{Buffers, Interest, Poller, Socket};
+use crate::socket::{Buffers, Established, Interest, Poller, Socket};
 use blockpool_block::{Incarnation, Map};
 use blockpool_host::{Input, MAX_MESSAGE_BYTES, Message};
 use std::collections::VecDeque;
@@ -197,12 +197,12 @@ impl Links {
 
     fn adopt(
         &mut self,
-        Greeted { peer, lane, stream }: Greeted,
+        Greeted { peer, lane, stream, pass }: Greeted,
         place: fn(&mut Route) -> &mut Option<u64>,
         buffers: &mut Buffers,
     ) -> io::Result<()> {
         let token = self.tokens.next().expect("tokens never run out");
-        let socket = Socket::new(stream.try_into()?, &self.poller, token)?;
+        let socket = Socket::new(Established::try_from(stream)?.with_pass(pass), &self.poller, token)?;
         self.links.insert(token, Link { route: (peer, lane), socket, splitter: Splitter::default() });
         let route = self.routes.entry((peer, lane)).or_default();
         route.failures_in_a_row = 0;

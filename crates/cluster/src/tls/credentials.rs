@@ -1,5 +1,7 @@
 //! One member's key and certificate, and the rustls settings made from them.
 
+use super::gate::{Gate, GatedVerifier};
+use super::serial::Serial;
 use super::{CA_FILE, CERT_FILE, KEY_FILE, NBD_CA_FILE, TlsError, read_file};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
@@ -21,7 +23,9 @@ pub struct Credentials {
     pub ca_pem: String,
     pub cert_pem: String,
     pub key_pem: String,
-    dir: PathBuf,
+    /// The servers that are made from these credentials refuse what it has revoked.
+    pub gate: Gate,
+    pub(super) dir: PathBuf,
 }
 
 impl Credentials {
@@ -35,6 +39,7 @@ impl Credentials {
             ca_pem: read_file(ca)?,
             cert_pem: read_file(cert)?,
             key_pem: read_file(key)?,
+            gate: Gate::default(),
             dir: ca.parent().unwrap_or(ca).to_owned(),
         })
     }
@@ -53,6 +58,10 @@ impl Credentials {
     pub fn nbd_server(&self) -> Result<Arc<ServerConfig>, TlsError> {
         let root_pem = read_file(&self.dir.join(NBD_CA_FILE))?;
         self.try_server(&root_pem).map(Arc::new).map_err(|reason| self.unusable(reason))
+    }
+
+    pub fn serial(&self) -> Result<Serial, TlsError> {
+        Serial::of_pem(&self.cert_pem).ok_or_else(|| self.unusable(format!("{CERT_FILE} is no certificate").into()))
     }
 
     pub fn knock(&self) -> Result<Knock, TlsError> {
@@ -76,10 +85,10 @@ impl Credentials {
 
     fn try_server(&self, root_pem: &str) -> Result<ServerConfig, Reason> {
         let (chain, key) = self.identity()?;
-        let verifier = WebPkiClientVerifier::builder_with_provider(Arc::new(roots(root_pem)?), provider()).build()?;
+        let signatures = WebPkiClientVerifier::builder_with_provider(Arc::new(roots(root_pem)?), provider()).build()?;
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(verifier)
+            .with_client_cert_verifier(Arc::new(GatedVerifier { signatures, gate: self.gate.clone() }))
             .with_single_cert(chain, key)?;
         config.send_tls13_tickets = 0;
         Ok(config)

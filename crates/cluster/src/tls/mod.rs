@@ -6,13 +6,20 @@
 mod accept;
 mod authority;
 mod credentials;
+mod gate;
+mod serial;
 
 pub use accept::accept;
 pub use authority::Authority;
 pub use credentials::{Credentials, Knock};
+pub use gate::{Gate, Pass};
+pub use serial::Serial;
 
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 /// In the authority's folder, and in that of a host, an operator or etcd.
@@ -21,6 +28,10 @@ pub const CA_FILE: &str = "ca.pem";
 pub const NBD_CA_FILE: &str = "nbd-ca.pem";
 pub const CERT_FILE: &str = "cert.pem";
 pub const KEY_FILE: &str = "key.pem";
+
+/// The modes of files.
+pub const PUBLIC: u32 = 0o644;
+pub const SECRET: u32 = 0o600;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CertRole {
@@ -75,5 +86,21 @@ fn file_error(path: &Path, reason: impl ToString) -> TlsError {
 }
 
 fn read_file(path: &Path) -> Result<String, TlsError> {
-    std::fs::read_to_string(path).map_err(|error| file_error(path, error))
+    fs::read_to_string(path).map_err(|error| file_error(path, error))
+}
+
+/// Replaces a file durably, whole or not at all.
+pub fn write_file(dir: &Path, name: &str, content: impl AsRef<[u8]>, mode: u32) -> Result<(), TlsError> {
+    let (path, draft) = (dir.join(name), dir.join(format!(".{name}.new")));
+    let write = || {
+        fs::create_dir_all(dir)?;
+        // A file that already exists would keep its own mode.
+        let _ = fs::remove_file(&draft);
+        let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+        file.write_all(content.as_ref())?;
+        file.sync_all()?;
+        fs::rename(&draft, &path)?;
+        fs::File::open(dir)?.sync_all()
+    };
+    write().map_err(|error| file_error(&path, error))
 }

@@ -287,7 +287,7 @@ fn an_evacuated_host_takes_nothing_with_it() {
 fn a_disk_needs_more_than_n_hosts() {
     let cluster = Cluster::with(|spec| spec.hosts = 2);
     cluster.terminate(Node::Host(1)).unwrap();
-    cluster.ok("forget host-1");
+    cluster.ok("forget host-1 --keep-certificate");
     assert!(cluster.fails("disk create vm --size 1MiB").contains("2 hosts"));
     cluster.restart(Node::Host(1)).unwrap();
     cluster.ok("disk create vm --size 1MiB");

@@ -49,6 +49,7 @@ mod reopening;
 mod repeating;
 mod resetting;
 mod resizing;
+mod revocation;
 mod security;
 mod starting;
 mod status;

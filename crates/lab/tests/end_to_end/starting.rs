@@ -104,7 +104,9 @@ fn a_host_restarts_on_a_wildcard_address_and_moves_once_it_is_forgotten() {
 
     let moved = configuration(&cluster, "moved", move_elsewhere);
     assert!(refusal(&moved).contains("blockpool forget host-0"));
-    wait_until("host 0 is forgotten", || cluster.command(&["forget", "host-0"]).start().finish().status.success());
+    wait_until("host 0 is forgotten", || {
+        cluster.command(&["forget", "host-0", "--keep-certificate"]).start().finish().status.success()
+    });
     wait_until_all_are_up(&cluster, &mut daemon(&moved).start());
 }
 

@@ -39,7 +39,7 @@ fn a_forgotten_host_that_was_only_paused_counts_again() {
     let cluster = Cluster::start();
     cluster.pause(Node::Host(2));
     wait_for_status(&cluster, 1, "host-2: down");
-    cluster.ok("forget host-2");
+    cluster.ok("forget host-2 --keep-certificate");
     cluster.resume(Node::Host(2));
     wait_for_status(&cluster, 0, "OK: 3 of 3 hosts up");
 }

@@ -5,6 +5,7 @@ use crate::state::{Kind, Listing, SIZE_BYTES, content};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::identity_link;
 use blockpool_block::VolumeId;
+use blockpool_cluster::tls::{Authority, CertRole};
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::Node;
 use blockpool_nbd::Client;
@@ -26,9 +27,9 @@ const LAST_HOST: usize = HOSTS - 1;
 #[rustfmt::skip]
 pub const NOT_STOPPED: &[&str] = &[
     // These only read.
-    "status", "image list", "disk list", "disk check", "disk snapshots", "completions", "libvirt xml",
+    "status", "image list", "disk list", "disk check", "disk snapshots", "completions", "libvirt xml", "ca list",
     // These write only to a local folder.
-    "ca create", "ca enrol", "manual", "disk export",
+    "ca create", "ca enrol", "ca crl", "manual", "disk export",
     // This writes only a boot trace, which is a hint: no read can be wrong for it.
     "image warm",
     // These change the cluster only as `disk attach`, `detach` and `handover` do, and need libvirt.
@@ -101,6 +102,7 @@ pub const CASES: &[Case] = &[
         conclude: host_is_forgotten,
         ..case("forget host-2", disk_and_missing_host, Kind::DISK, Kind::DISK)
     },
+    Case { conclude: is_revoked, ..case("ca revoke NAME", disk_and_certificate, Kind::DISK, Kind::DISK) },
     Case {
         reach: Reach::Cluster,
         conclude: host_has_left,
@@ -443,6 +445,12 @@ fn disk_and_missing_host(site: &Site, name: &str) -> Result<()> {
     wait_until("the host is missed", || Ok(state_of_last_host(site)? == "down"))
 }
 
+fn disk_and_certificate(site: &Site, name: &str) -> Result<()> {
+    clean_disk(site, name)?;
+    let serial = Authority::generate()?.issue(CertRole::Operator, name, &[], site.lab.dir())?.serial()?;
+    site.as_operator(async |operator| operator.record_certificate(&serial, name).await)
+}
+
 fn disk_and_no_hosts(site: &Site, name: &str) -> Result<()> {
     clean_disk(site, name)?;
     site.run("drain")?;
@@ -480,8 +488,24 @@ fn array_has_every_write(site: &Site, name: &str) -> Result<()> {
     Ok(())
 }
 
+fn is_revoked(site: &Site, name: &str) -> Result<()> {
+    let mut rows = site.as_operator(async |operator| operator.list_certificates().await)?;
+    rows.retain(|row| row.name.as_deref() == Some(name));
+    let on_array = site.lab.volumes_dir().join(".blockpool/notices/revoked");
+    let are_all = rows.iter().all(|row| row.revoked && on_array.join(&row.serial).exists());
+    ensure!(are_all && !rows.is_empty(), "a certificate of {name} is still valid, in etcd or on the array");
+    Ok(())
+}
+
 fn host_is_forgotten(site: &Site, _: &str) -> Result<()> {
     ensure!(state_of_last_host(site)? != "down", "the host is still missed");
+    // A run that was overtaken ends when the host is back, with a certificate that must stay valid.
+    if !site.lab.is_running(Node::Host(LAST_HOST)) {
+        is_revoked(site, "host-2")?;
+        let tls = site.lab.dir().join("tls").display().to_string();
+        site.run(&format!("ca enrol host-2 --ca {tls}/authority --out {tls}/host-2"))?;
+    }
+    site.run(&format!("ca list --config {}/config/host-2.toml", site.lab.dir().display()))?;
     site.start_hosts()
 }
 

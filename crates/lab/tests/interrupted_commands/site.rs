@@ -147,6 +147,11 @@ impl Site {
         self.spawn(command, &self.lab.config_path())
     }
 
+    pub fn as_operator<T>(&self, work: impl AsyncFnOnce(Operator) -> Result<T>) -> Result<T> {
+        let config = Config::load(&self.lab.config_path())?;
+        self.runtime.block_on(async { work(Operator::connect(&config).await?).await })
+    }
+
     /// As the lab does. No command does this on files.
     pub fn adopt_without_index(&self, name: &str) -> Result<()> {
         let config = Config::load(&self.lab.config_path())?;

@@ -164,7 +164,7 @@ fn a_daemon_that_answers_is_never_abandoned() {
 fn a_host_that_was_forgotten_and_has_joined_again_is_waited_for() {
     let cluster = never_logging(Backend::Files);
     cluster.pause(Node::Host(0));
-    wait_until("the host is forgotten", || cluster.run(&["forget", "host-0"]).is_ok());
+    wait_until("the host is forgotten", || cluster.run(&["forget", "host-0", "--keep-certificate"]).is_ok());
     cluster.resume(Node::Host(0));
     let signed_in = || tool("find").arg(cluster.volumes_dir()).args(["-path", "*.daemons/*.host-0"]).succeeds();
     wait_until("it has signed in again", || !signed_in().is_empty());

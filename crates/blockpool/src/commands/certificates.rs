@@ -1,0 +1,134 @@
+//! Listing and revoking certificates. Hosts go by the lists in etcd. The array has both too, so that they outlive etcd.
+
+use super::{Operator, notice, on_array, some_of};
+use anyhow::{Context, Result, bail, ensure};
+use blockpool_cluster::etcd::{Holding, HostEntry};
+use blockpool_cluster::links::HostClient;
+use blockpool_cluster::tls::Serial;
+use futures::future::join_all;
+use serde::Serialize;
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// All hosts are told at once, so this is what any number of dead ones cost.
+const TOLD_WITHIN: Duration = Duration::from_secs(3);
+
+#[derive(Serialize)]
+pub struct CertificateRow {
+    /// None for one that was revoked by its file.
+    pub name: Option<String>,
+    pub serial: String,
+    pub revoked: bool,
+}
+
+impl Operator {
+    /// Comes before its key is written anywhere, so that every key can be revoked by its name.
+    pub async fn record_certificate(&self, serial: &Serial, holder: &str) -> Result<()> {
+        blockpool_array::check_name(holder)?;
+        on_array(self.notices.keep_certificate(serial, holder))
+            .await
+            .context("can't record the certificate on the array")?;
+        Ok(self.etcd.record_certificate(serial, holder).await?)
+    }
+
+    pub async fn list_certificates(&self) -> Result<Vec<CertificateRow>> {
+        let (holdings, revoked) = (self.holdings().await?, self.revoked_certificates().await?);
+        let nameless = revoked.iter().filter(|serial| !holdings.iter().any(|it| it.serial == **serial));
+        let rows = holdings.iter().map(|it| (Some(it.holder.clone()), &it.serial)).chain(nameless.map(|it| (None, it)));
+        Ok(rows
+            .map(|(name, it)| CertificateRow { name, serial: it.to_string(), revoked: revoked.contains(it) })
+            .collect())
+    }
+
+    pub async fn revoked_certificates(&self) -> Result<BTreeSet<Serial>> {
+        Ok(self.etcd.revoked().await?)
+    }
+
+    /// Revokes all that this name has held so far.
+    pub async fn revoke_name(&self, name: &str) -> Result<()> {
+        let serials = held_by(&self.holdings().await?, name);
+        ensure!(
+            !serials.is_empty(),
+            "no certificate is recorded for {name:?}; see `blockpool ca list`, or give a copy of it with --certificate"
+        );
+        self.revoke_unused(&serials).await
+    }
+
+    /// Refuses to lock a host out, or this machine.
+    pub async fn revoke_unused(&self, serials: &[Serial]) -> Result<()> {
+        let (holdings, hosts) = (self.holdings().await?, self.etcd.hosts().await?);
+        for serial in serials {
+            if let Some(host) = host_with(serial, &holdings, &hosts) {
+                bail!("that would cut the host {host} off; evacuate it, and run `blockpool forget {host}`");
+            }
+            ensure!(*serial != self.credentials.serial()?, "this command uses that certificate; run it on a host");
+        }
+        self.revoke_certificates(serials).await
+    }
+
+    /// For a host that has been forgotten since `holdings` were read. Its successor's certificate is thus not among them.
+    pub(super) async fn revoke_host(&self, name: &str, holdings: &BTreeSet<Holding>) -> Result<()> {
+        let (mut serials, hosts) = (held_by(holdings, name), self.etcd.hosts().await?);
+        let is_back = hosts.iter().any(|host| host.name == name && !host.retired);
+        ensure!(!is_back, "{name} has just started again, so nothing is revoked; evacuate it first");
+        if serials.is_empty() {
+            notice(&format!(
+                "no certificate is recorded for {name}, so it is NOT revoked; run `blockpool ca revoke --certificate FILE` \
+                 with a copy of its cert.pem"
+            ));
+        }
+        serials.retain(|serial| {
+            let say =
+                |other: &&str| notice(&format!("the certificate {serial} is NOT revoked, since {other} uses it too"));
+            host_with(serial, holdings, &hosts).inspect(say).is_none()
+        });
+        self.revoke_certificates(&serials).await
+    }
+
+    /// Whether this command's certificate is that of the host of this name, and of no other.
+    pub(super) fn speaks_as(&self, name: &str, holdings: &BTreeSet<Holding>) -> Result<bool> {
+        let own = self.credentials.serial()?;
+        Ok(holdings.iter().filter(|it| it.serial == own).map(|it| it.holder.as_str()).eq([name]))
+    }
+
+    async fn revoke_certificates(&self, serials: &[Serial]) -> Result<()> {
+        // The array comes first, so that nothing which was seen to be revoked comes back with a recovery. But one that
+        // is full must not keep a stolen key valid.
+        let kept = on_array(self.notices.keep_revocations(serials)).await;
+        self.etcd.revoke(serials).await?;
+        let tell = async |host: HostEntry| {
+            let ask =
+                async { HostClient::connect(host.address, &self.credentials).await?.refuse(serials.into()).await };
+            (!matches!(timeout(TOLD_WITHIN, ask).await, Ok(Ok(())))).then_some(host.name)
+        };
+        let hosts = self.etcd.hosts().await?.into_iter().filter(|host| !host.retired);
+        let silent = Vec::from_iter(join_all(hosts.map(tell)).await.into_iter().flatten());
+        if !silent.is_empty() {
+            notice(&format!("no answer from {}, which will learn of the revocation from etcd", some_of(&silent)));
+        }
+        kept.map(drop)
+            .context("it is revoked, but would be valid again if etcd were lost; mend the array, and run this again")
+    }
+
+    /// An array that is down must not keep a stolen key valid. It knows more than etcd only after a recovery.
+    pub(super) async fn holdings(&self) -> Result<BTreeSet<Holding>> {
+        let kept = on_array(self.notices.certificates()).await.unwrap_or_else(|error| {
+            eprintln!(
+                "blockpool: going by etcd's list of certificates alone, since the array's can't be read: {error}"
+            );
+            Vec::new()
+        });
+        Ok(self.etcd.certificates().await?.into_iter().chain(kept.iter().filter_map(|it| Holding::parse(it))).collect())
+    }
+}
+
+fn held_by(holdings: &BTreeSet<Holding>, name: &str) -> Vec<Serial> {
+    holdings.iter().filter(|it| it.holder == name).map(|it| it.serial.clone()).collect()
+}
+
+/// A host that has this certificate, and is not forgotten.
+fn host_with<'a>(serial: &Serial, holdings: &BTreeSet<Holding>, hosts: &'a [HostEntry]) -> Option<&'a str> {
+    let has_it = |host: &&HostEntry| holdings.contains(&Holding { holder: host.name.clone(), serial: serial.clone() });
+    hosts.iter().filter(|host| !host.retired).find(has_it).map(|host| host.name.as_str())
+}
