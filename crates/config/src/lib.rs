@@ -1,7 +1,11 @@
 //! The one TOML file that the daemon and the operator's commands read.
 
+mod managed;
+
+pub use managed::{Managed, Seat};
+
 use blockpool_array::ArrayConfig;
-use blockpool_cluster::tls::{Credentials, TlsError};
+use blockpool_cluster::tls::{Credentials, TlsError, Vault};
 use blockpool_disk::MAX_REPLICAS;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
@@ -34,7 +38,11 @@ pub struct Config {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EtcdConfig {
+    /// Those of a site's own etcd. Ask [`EtcdConfig::urls`] for those of either kind.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub endpoints: Vec<String>,
+    /// In their place, where blockpool runs etcd.
+    pub managed: Option<Managed>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,7 +118,8 @@ impl Config {
         let text = std::fs::read_to_string(path).map_err(|e| ConfigError::Unreadable(path.into(), e.to_string()))?;
         let mut config = Config::parse(&text).map_err(|why| ConfigError::Invalid(path.into(), why))?;
         let socket = config.host.as_mut().map(|host| &mut host.nbd_socket);
-        for file in [&mut config.tls.dir].into_iter().chain(socket) {
+        let state = config.etcd.managed.as_mut().map(|managed| &mut managed.dir);
+        for file in [&mut config.tls.dir].into_iter().chain(socket).chain(state) {
             *file = path.parent().unwrap_or(Path::new("")).join(&file);
         }
         Ok(config)
@@ -124,11 +133,17 @@ impl Config {
         Credentials::load(&self.tls.dir)
     }
 
+    /// None unless `blockpool init` or `join` has set this host up.
+    pub fn vault(&self) -> Option<(&Managed, Vault)> {
+        let ArrayConfig::Files { directory, .. } = &self.array else { return None };
+        Some((self.etcd.managed.as_ref()?, Vault::on(directory)))
+    }
+
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("every field has a TOML form")
     }
 
-    fn parse(text: &str) -> Result<Config, String> {
+    pub fn parse(text: &str) -> Result<Config, String> {
         let config: Config = toml::from_str(text).map_err(|error| {
             let line = 1 + text[..error.span().map_or(0, |span| span.start)].matches('\n').count();
             format!("line {line}: {}", error.message().replace('\n', "; "))
@@ -149,8 +164,16 @@ impl Config {
 }
 
 impl EtcdConfig {
+    /// Where etcd's members are now.
+    pub fn urls(&self) -> Result<Vec<String>, TlsError> {
+        self.managed.as_ref().map_or_else(|| Ok(self.endpoints.clone()), Managed::endpoints)
+    }
+
     fn check(&self) -> Result<(), String> {
-        if self.endpoints.is_empty() {
+        if self.managed.is_some() && !self.endpoints.is_empty() {
+            return Err("give either etcd.endpoints, for an etcd of your own, or [etcd.managed]".into());
+        }
+        if self.managed.is_none() && self.endpoints.is_empty() {
             return Err("etcd.endpoints is empty; list at least one, as \"https://HOST:2379\"".into());
         }
         let is_local = |url: &str| {
@@ -188,7 +211,7 @@ impl HostConfig {
     }
 }
 
-fn machine_name() -> String {
+pub fn machine_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
@@ -205,6 +228,9 @@ mod size {
     use serde::{Deserialize, Deserializer, Serializer};
 
     pub fn serialize<S: Serializer>(bytes: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        if bytes.is_multiple_of(bytesize::MIB) {
+            return serializer.collect_str(&format_args!("{}MiB", bytes / bytesize::MIB));
+        }
         serializer.serialize_u64(*bytes)
     }
 

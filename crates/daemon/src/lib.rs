@@ -22,6 +22,7 @@ mod former_owners;
 mod handshakes;
 mod heap;
 mod home_locks;
+mod keeper;
 mod lifecycle;
 mod lingering;
 mod listeners;
@@ -29,6 +30,7 @@ mod log_limit;
 mod log_writer;
 mod machine_memory;
 mod mailbox;
+mod managed;
 mod metrics;
 mod name;
 mod opened;
@@ -39,6 +41,8 @@ mod revocations;
 mod sweeper;
 #[cfg(test)]
 mod testing;
+
+pub use machine_memory::check as check_memory;
 
 use anyhow::Context;
 use blockpool_array::MOST_FILE_THREADS;
@@ -78,6 +82,13 @@ fn serve(config: &Config, host: &HostConfig, heap: heap::Heap) -> anyhow::Result
     let (mut driver, ending) = runtime.block_on(lifecycle::start(config, host, tls.handle()))?;
     driver.run(heap).context("the event loop failed")?;
     runtime.block_on(ending)?
+}
+
+/// Runs this host's member of etcd, whenever it is to have one, until SIGTERM.
+pub async fn run_keeper(config: &Config) -> anyhow::Result<()> {
+    let managed = config.etcd.managed.as_ref().context("this site runs an etcd of its own")?;
+    let _last_lines = start_logging()?;
+    keeper::run(&config.host()?.name, managed, config.credentials()?).await
 }
 
 /// Runs the process that makes a daemon's writes to an array of files, until that daemon has gone and they have returned.

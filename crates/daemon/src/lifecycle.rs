@@ -14,7 +14,7 @@ use super::listeners::Listeners;
 use super::mailbox::{Event, Mailbox};
 use super::recovery::Presence;
 use super::sweeper::{Stranded, Sweeper};
-use super::{metrics, name, process, revocations};
+use super::{managed, metrics, name, process, revocations};
 use anyhow::anyhow;
 use blockpool_array::notices::{Daemon, Notices};
 use blockpool_array::{Array, ArrayConfig, Error as ArrayFailure};
@@ -56,6 +56,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     process::ignore_hangups();
 
     let (etcd, cluster) = find_cluster(config, &credentials).await?;
+    managed::start_chores(config, &etcd);
     let array = find_array(&etcd, cluster, config, host).await?;
     let store = store_settings(&array).await;
     let is_free = async |last: &HostEntry| name::check_is_free(last, host, &listeners.port, &credentials).await;
@@ -150,7 +151,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     };
     let driver = Driver::new(&host.name, settings, mailbox, background)?;
     tracing::info!(name = host.name, host = me.host.0, run = me.run, socket = %host.nbd_socket.display(), "serving");
-    tell_systemd(NotifyState::Ready);
+    process::tell_systemd(NotifyState::Ready);
     Ok((driver, ending))
 }
 
@@ -169,8 +170,9 @@ async fn until_etcd_answers<T, E: Into<anyhow::Error>>(attempt: impl AsyncFn() -
 /// Connects anew for each try, since the operator may empty etcd on the way to `blockpool recover`.
 async fn find_cluster(config: &Config, credentials: &Credentials) -> anyhow::Result<(Etcd, ClusterId)> {
     loop {
+        let urls = config.etcd.urls()?;
         let look = async {
-            let etcd = Etcd::connect(&config.etcd.endpoints, credentials).await?;
+            let etcd = Etcd::connect(&urls, credentials).await?;
             Ok::<_, EtcdError>(etcd.cluster().await?.map(|cluster| (etcd, cluster)))
         };
         match look.await {
@@ -294,7 +296,7 @@ impl Departure {
             }
         };
         tracing::info!("leaving: putting all that this host holds on the array");
-        tell_systemd(NotifyState::Stopping);
+        process::tell_systemd(NotifyState::Stopping);
         self.membership.set_leaving();
         let _ = std::fs::remove_file(&self.nbd_socket);
         self.nbd.shutdown().await;
@@ -328,11 +330,5 @@ impl Departure {
             log.mirrored_bytes,
             "still leaving; see `blockpool status`"
         );
-    }
-}
-
-fn tell_systemd(state: NotifyState) {
-    if let Err(error) = sd_notify::notify(&[state]) {
-        tracing::warn!(%error, "can't notify systemd");
     }
 }

@@ -36,13 +36,15 @@ impl Listeners {
 }
 
 fn bind_tcp(address: SocketAddr, setting: &str) -> anyhow::Result<TcpListener> {
-    let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(BACKLOG.into())
-    };
-    bind().with_context(|| format!("can't listen on {address}; check host.{setting}, and that no other daemon runs"))
+    listen(address)
+        .with_context(|| format!("can't listen on {address}; check host.{setting}, and that no other daemon runs"))
+}
+
+pub fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG.into())
 }
 
 /// Lasts until the process ends, also while a daemon that is leaving has removed its socket (D9). The file stays, since

@@ -82,3 +82,9 @@ pub fn usage() -> Usage {
     let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
     Usage { cpu, rss_bytes: rss_kib.unwrap_or(0) << 10, peak_rss_bytes: peak_rss_kib.unwrap_or(0) << 10 }
 }
+
+pub fn tell_systemd(state: sd_notify::NotifyState) {
+    if let Err(error) = sd_notify::notify(&[state]) {
+        tracing::warn!(%error, "can't notify systemd");
+    }
+}

@@ -29,6 +29,8 @@ pub struct Cli {
 
 #[derive(Subcommand)]
 pub enum Command {
+    #[command(flatten)]
+    Setup(crate::setup::Command),
     /// Run the daemon, one per hypervisor
     ///
     /// On SIGTERM it hands all that it holds to other hosts or to the array, and then ends.

@@ -49,9 +49,9 @@ pub enum CaCommand {
 pub struct Enrolment {
     /// Whom it is for
     name: String,
-    /// The authority's folder
+    /// The authority's folder. Without it, run this on a host that `blockpool init` or `join` has set up
     #[arg(long, value_name = "DIR")]
-    ca: PathBuf,
+    ca: Option<PathBuf>,
     /// Where to write them; for a host or an operator, this is what tls.dir names
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -89,7 +89,7 @@ pub async fn run(config: &Path, command: CaCommand) -> Result<()> {
             Authority::create(&dir)?;
             print::text(&format!("created {}; keep it off the hypervisors, and back it up", dir.display()));
         }
-        CaCommand::Enrol(enrolment) => enrol(enrolment)?,
+        CaCommand::Enrol(enrolment) => enrol(config, enrolment).await?,
         CaCommand::List { json } => print_list(&operator().await?.list_certificates().await?, json),
         CaCommand::Revoke { certificate: Some(file), .. } => {
             let pem = std::fs::read_to_string(&file).with_context(|| format!("can't read {}", file.display()))?;
@@ -105,13 +105,22 @@ pub async fn run(config: &Path, command: CaCommand) -> Result<()> {
     Ok(())
 }
 
-fn enrol(Enrolment { name, ca, out, role, addresses }: Enrolment) -> Result<()> {
+async fn enrol(config: &Path, Enrolment { name, ca, out, role, addresses }: Enrolment) -> Result<()> {
     let needs_address = role == CertRole::Etcd && addresses.is_empty();
     ensure!(!needs_address, "hosts check etcd's certificate against the address that they dial; add --address");
-    let authority = Authority::open(&ca)?;
+    let authority = match &ca {
+        Some(folder) => Authority::open(folder)?,
+        None => crate::setup::authority(&Config::load(config)?)?,
+    };
     let issued = authority.issue(role.into(), &name, &addresses, &out)?;
-    let copy = format!("{}.{}.pem", name.replace('/', "_"), issued.serial()?);
-    write_file(&ca.join("issued"), &copy, &issued.cert_pem, PUBLIC)?;
+    let serial = issued.serial()?;
+    match ca {
+        Some(folder) => {
+            let copy = format!("{}.{serial}.pem", name.replace('/', "_"));
+            write_file(&folder.join("issued"), &copy, &issued.cert_pem, PUBLIC)?;
+        }
+        None => Operator::connect(&Config::load(config)?).await?.record_certificate(&serial, &name).await?,
+    }
     authority.hand_out(role.into(), &issued)?;
     print::text(&format!("enrolled {name}; copy {} to it", out.display()));
     Ok(())

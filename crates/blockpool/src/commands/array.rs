@@ -12,7 +12,7 @@ use blockpool_config::Config;
 /// Writes the marker. It never gives another cluster's images and disks to this one, which is for
 /// `blockpool recover` to do.
 pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
-    let etcd = Etcd::connect_patiently(&config.etcd.endpoints, &config.credentials()?).await?;
+    let etcd = Etcd::connect_patiently(&config.etcd.urls()?, &config.credentials()?).await?;
     Array::new(&config.array, None).check_mount().await?;
     if let Some(succession) = Vacancy::find(&etcd).await?.and_then(|vacancy| vacancy.unfinished) {
         put_marker_back_amid(succession, &Array::new(&config.array, None)).await?;

@@ -14,6 +14,9 @@ use tokio::time::timeout;
 /// All hosts are told at once, so this is what any number of dead ones cost.
 const TOLD_WITHIN: Duration = Duration::from_secs(3);
 
+/// As X.509 allows for a common name.
+const MOST_HOLDER_BYTES: usize = 64;
+
 #[derive(Serialize)]
 pub struct CertificateRow {
     /// None for one that was revoked by its file.
@@ -25,7 +28,7 @@ pub struct CertificateRow {
 impl Operator {
     /// Comes before its key is written anywhere, so that every key can be revoked by its name.
     pub async fn record_certificate(&self, serial: &Serial, holder: &str) -> Result<()> {
-        blockpool_array::check_name(holder)?;
+        check_holder(holder)?;
         on_array(self.notices.keep_certificate(serial, holder))
             .await
             .context("can't record the certificate on the array")?;
@@ -72,6 +75,8 @@ impl Operator {
         let (mut serials, hosts) = (held_by(holdings, name), self.etcd.hosts().await?);
         let is_back = hosts.iter().any(|host| host.name == name && !host.retired);
         ensure!(!is_back, "{name} has just started again, so nothing is revoked; evacuate it first");
+        // This comes first, since the member's own vote may be needed to remove it.
+        self.etcd.remove_member_of(name).await.with_context(|| format!("can't take {name} out of etcd"))?;
         if serials.is_empty() {
             notice(&format!(
                 "no certificate is recorded for {name}, so it is NOT revoked; run `blockpool ca revoke --certificate FILE` \
@@ -121,6 +126,14 @@ impl Operator {
         });
         Ok(self.etcd.certificates().await?.into_iter().chain(kept.iter().filter_map(|it| Holding::parse(it))).collect())
     }
+}
+
+pub fn check_holder(name: &str) -> Result<()> {
+    ensure!(
+        name.len() <= MOST_HOLDER_BYTES && blockpool_array::check_name(name).is_ok(),
+        "{name:?} can't be a certificate's name; use up to {MOST_HOLDER_BYTES} letters, digits, '-', '.' and '_'"
+    );
+    Ok(())
 }
 
 fn held_by(holdings: &BTreeSet<Holding>, name: &str) -> Vec<Serial> {

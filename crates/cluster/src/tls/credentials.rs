@@ -60,6 +60,11 @@ impl Credentials {
         self.try_server(&root_pem).map(Arc::new).map_err(|reason| self.unusable(reason))
     }
 
+    /// The root, the certificate and the key, where [`Credentials::load`] has found them.
+    pub fn files(&self) -> [PathBuf; 3] {
+        [CA_FILE, CERT_FILE, KEY_FILE].map(|name| self.dir.join(name))
+    }
+
     pub fn serial(&self) -> Result<Serial, TlsError> {
         Serial::of_pem(&self.cert_pem).ok_or_else(|| self.unusable(format!("{CERT_FILE} is no certificate").into()))
     }

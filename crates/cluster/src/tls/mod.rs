@@ -8,12 +8,14 @@ mod authority;
 mod credentials;
 mod gate;
 mod serial;
+mod vault;
 
 pub use accept::accept;
 pub use authority::Authority;
 pub use credentials::{Credentials, Knock};
 pub use gate::{Gate, Pass};
 pub use serial::Serial;
+pub use vault::{JoinToken, Secret, Vault};
 
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
@@ -77,6 +79,15 @@ pub enum TlsError {
     BadAddress(String),
     #[error("can't make a certificate: {0}")]
     Generate(#[from] rcgen::Error),
+    #[error("that is no join token; copy the whole command that `blockpool invite` prints")]
+    BadToken,
+    #[error("the token has expired by this machine's clock; `blockpool invite` on any host makes a new one")]
+    ExpiredToken,
+    #[error(
+        "{0} has no invitation for this token; check the token, and that the cluster's array is mounted there, or make \
+         a new one with `blockpool invite`"
+    )]
+    UnknownToken(PathBuf),
     #[error("the certificates in {dir} are unusable ({reason}); enrol again")]
     Unusable { dir: PathBuf, reason: String },
 }

@@ -12,6 +12,7 @@ use super::power_off::PowerOffAdvice;
 use anyhow::Result;
 use blockpool_cluster::etcd::{HostEntry, Named};
 use blockpool_cluster::links::{ArrayHealth, HostStatus};
+use blockpool_config::Managed;
 use blockpool_disk::Role;
 use problems::EtcdHealth;
 use serde::Serialize;
@@ -143,13 +144,18 @@ impl Totals {
 
 impl Operator {
     pub async fn status(&self) -> Result<Status> {
+        // `--watch` may outlast a change of etcd's members.
+        let managed_urls = self.managed.as_ref().map(Managed::endpoints).transpose()?;
+        let managed_members = managed_urls.as_ref().map(Vec::len);
+        self.etcd.set_endpoints(managed_urls.unwrap_or_default());
         let (replicas, names) = (self.agreed_replicas().await?, self.etcd.names().await?);
         let (looked, silent, unlisted) = tokio::join!(
             self.look_at(self.etcd.disks().await?),
             self.etcd.silent_endpoints(),
             self.unlisted_manifests()
         );
-        let ((disks, survey), etcd) = (looked?, EtcdHealth { is_full: self.etcd.is_full().await?, silent });
+        let ((disks, survey), etcd) =
+            (looked?, EtcdHealth { is_full: self.etcd.is_full().await?, silent, managed_members });
         let mut hosts: Vec<HostRow> =
             survey.hosts.values().filter(|entry| !entry.retired).map(|entry| host_row(entry, &survey)).collect();
         hosts.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));

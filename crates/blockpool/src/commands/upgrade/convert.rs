@@ -93,7 +93,7 @@ pub async fn upgrade(config: &Config, lost_etcd: LostEtcd, bars: Bars) -> Result
 async fn old_etcd(config: &Config) -> Result<Option<OldEtcd>> {
     let (credentials, began) = (config.credentials()?, Instant::now());
     loop {
-        let etcd = OldEtcd::read(&config.etcd.endpoints, &credentials).await?;
+        let etcd = OldEtcd::read(&config.etcd.urls()?, &credentials).await?;
         if !etcd.as_ref().is_some_and(OldEtcd::has_members) || began.elapsed() > MEMBERS_END_WITHIN {
             return Ok(etcd);
         }

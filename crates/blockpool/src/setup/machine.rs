@@ -1,0 +1,157 @@
+//! The files of the machine that is being set up.
+
+use super::arguments::HostOptions;
+use super::invitation::Invitation;
+use anyhow::{Context, Result, anyhow, ensure};
+use blockpool_array::{Array, ArrayConfig};
+use blockpool_cluster::tls::{Authority, CERT_FILE, CertRole, Credentials, PUBLIC, SECRET, Secret, write_file};
+use blockpool_config::{Config, DEFAULT_PATH, EtcdConfig, HostConfig, Managed, Seat, TlsConfig, machine_name};
+use bytesize::{GIB, MIB};
+use procfs::{Current, Meminfo};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use std::fs::{self, File};
+use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+const CONFIG_DIR: &str = "/etc/blockpool";
+const CONFIG_FILE: &str = "blockpool.toml";
+const TLS_DIR: &str = "/etc/blockpool/tls";
+const STATE_DIR: &str = "/var/lib/blockpool";
+const LOCK: &str = "/run/blockpool-setup.lock";
+const NBD_SOCKET: &str = "/run/blockpool/nbd.sock";
+const HOST_PORT: u16 = 7400;
+const METRICS_PORT: u16 = 7401;
+/// What docs/operations.md advises for a large fleet.
+const MOST_USUAL_MEMORY_BYTES: u64 = 8 * GIB;
+const HEADER: &str = "# Written by `blockpool init` or `join`, and yours to edit.\n\
+                      # /usr/share/blockpool/blockpool.toml explains each setting.\n\n";
+
+/// Only one command at a time has it.
+pub struct Machine {
+    pub managed: Managed,
+    _lock: File,
+}
+
+impl Machine {
+    pub fn take(address: IpAddr) -> Result<Machine> {
+        let lock = File::options().append(true).create(true).mode(SECRET).open(LOCK);
+        let lock = lock.with_context(|| format!("can't open {LOCK}; run this as root"))?;
+        lock.try_lock().ok().context("another `blockpool init` or `blockpool join` is running on this machine")?;
+        Ok(Machine { managed: Managed { address, dir: STATE_DIR.into() }, _lock: lock })
+    }
+
+    /// What an earlier run has set up, if it got that far.
+    pub fn present_set_up(&self) -> Result<Option<(Config, Secret)>> {
+        if let Some(secret) = self.managed.vault_secret()? {
+            return Ok(Some((Config::load(DEFAULT_PATH.as_ref())?, secret)));
+        }
+        let is_ours = fs::read_to_string(DEFAULT_PATH).is_ok_and(|text| text.starts_with(HEADER));
+        let tls = Config::load(DEFAULT_PATH.as_ref()).map_or(TLS_DIR.into(), |config| config.tls.dir);
+        ensure!(
+            is_ours || !tls.join(CERT_FILE).exists(),
+            "this machine has been set up by hand (docs/own-etcd.md); if it has left that cluster, move {} away",
+            tls.display()
+        );
+        Ok(None)
+    }
+
+    /// Checks all that could keep the services from starting, and writes nothing on this machine.
+    pub async fn plan(&self, options: &HostOptions, cluster: &Invitation) -> Result<Config> {
+        let at = |port| SocketAddr::new(self.managed.address, port);
+        let usual_memory = (Meminfo::current()?.mem_total / 4 / MIB * MIB).min(MOST_USUAL_MEMORY_BYTES);
+        let directory = std::path::absolute(&options.array)?;
+        ensure!(directory.to_str().is_some(), "the array's path must be UTF-8");
+        let config = Config {
+            replicas: cluster.replicas,
+            etcd: EtcdConfig { endpoints: Vec::new(), managed: Some(self.managed.clone()) },
+            tls: TlsConfig { dir: TLS_DIR.into() },
+            array: ArrayConfig::Files { directory, fence: cluster.fence.clone() },
+            redo: cluster.redo.clone(),
+            host: Some(HostConfig {
+                name: options.name.clone().unwrap_or_else(machine_name),
+                domain: options.domain.clone(),
+                memory: options.memory.unwrap_or(usual_memory),
+                listen: at(HOST_PORT),
+                advertise: None,
+                nbd_socket: NBD_SOCKET.into(),
+                nbd_listen: None,
+                metrics_listen: Some(at(METRICS_PORT)),
+                sharing: true,
+                polling: None,
+            }),
+        };
+        let address = self.managed.address;
+        ensure!(
+            !address.is_loopback() && !address.is_unspecified() && !address.is_multicast(),
+            "other hosts can't reach {address}; give this machine's address on their network with --address"
+        );
+        Config::parse(&config.to_toml()).map_err(|why| anyhow!(why))?;
+        crate::commands::check_holder(&config.host()?.name)?;
+        blockpool_daemon::check_memory(config.host()?.memory)?;
+        for port in [at(HOST_PORT), at(METRICS_PORT), self.managed.client_port(), self.managed.peer_port()] {
+            TcpListener::bind(port).with_context(|| {
+                format!("can't listen on {port}; check --address, and that no other program uses it")
+            })?;
+        }
+        let etcd = std::process::Command::new("etcd").arg("--version").output();
+        etcd.context("can't run etcd; install the package etcd-server")?;
+        ensure_mounted(&options.array)?;
+        Array::new(&config.array, None).check_mount().await?;
+        Ok(config)
+    }
+
+    pub fn issue_certificate(&self, authority: &Authority, name: &str) -> Result<Credentials> {
+        Ok(authority.issue(CertRole::Host, name, &[self.managed.address.to_string()], TLS_DIR.as_ref())?)
+    }
+
+    /// The configuration comes first, so that the next run knows the certificate for its own, and the mark last.
+    pub fn write(
+        &self,
+        config: &Config,
+        cluster: &Invitation,
+        authority: &Authority,
+        issued: &Credentials,
+        seat: &Seat,
+    ) -> Result<()> {
+        let _lock = self.managed.lock_seat()?;
+        // A fence agent's options may hold a password.
+        let mode = if cluster.fence.is_some() { SECRET } else { PUBLIC };
+        write_file(CONFIG_DIR.as_ref(), CONFIG_FILE, format!("{HEADER}{}", config.to_toml()), mode)?;
+        authority.hand_out(CertRole::Host, issued)?;
+        self.managed.set_endpoints(&cluster.endpoints)?;
+        self.managed.set_seat(seat)?;
+        Ok(self.managed.set_vault_secret(Some(cluster.vault_secret))?)
+    }
+}
+
+/// A repeated run changes no setting, and must not seem to.
+pub fn ensure_same(
+    config: &Config,
+    address: Option<IpAddr>,
+    replicas: Option<usize>,
+    options: &HostOptions,
+) -> Result<()> {
+    let (host, array) = (config.host()?, std::path::absolute(&options.array)?);
+    let agreements = [
+        ("--address", address.is_none() || address == config.etcd.managed.as_ref().map(|managed| managed.address)),
+        ("--replicas", replicas.is_none_or(|replicas| replicas == config.replicas)),
+        ("--array", matches!(&config.array, ArrayConfig::Files { directory, .. } if *directory == array)),
+        ("--memory", options.memory.is_none_or(|memory| memory == host.memory)),
+        ("--name", options.name.as_ref().is_none_or(|name| *name == host.name)),
+        ("--domain", options.domain.is_none() || options.domain == host.domain),
+    ];
+    for (option, agrees) in agreements {
+        ensure!(agrees, "this machine is set up already, with another {option}; see {DEFAULT_PATH}");
+    }
+    Ok(())
+}
+
+/// A bare mount point would become an array that no other host sees.
+fn ensure_mounted(array: &Path) -> Result<()> {
+    let mount = |path: &Path| statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID).map(|found| found.stx_mnt_id);
+    let advice =
+        || format!("nothing is mounted at {}; mount the shared storage, or name it with --array", array.display());
+    ensure!(mount(array).with_context(advice)? != mount("/".as_ref())?, advice());
+    Ok(())
+}

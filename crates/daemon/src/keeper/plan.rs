@@ -1,0 +1,84 @@
+//! What a host does next about its seat in etcd. No I/O.
+//!
+//! Every host decides for itself. etcd admits one learner at a time, so only one can be on its way to a vote.
+
+use blockpool_cluster::etcd::{Census, VOTERS};
+use blockpool_config::Seat;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Step {
+    Rest,
+    /// Save what etcd says already.
+    Take(Seat),
+    /// Become a learner.
+    Apply,
+    Promote(u64),
+    Remove(u64),
+    /// This other host's learner has the only place.
+    WaitFor(u64),
+}
+
+pub fn cluster_id(seat: &Seat) -> Option<u64> {
+    match *seat {
+        Seat::Learning { cluster_id, .. } | Seat::Voting { cluster_id, .. } => Some(cluster_id),
+        Seat::None | Seat::Founding { .. } => None,
+    }
+}
+
+pub fn next_step(seat: &Seat, census: &Census, peer_url: &str) -> Step {
+    let here = census.members.iter().find(|member| member.peer_url == peer_url);
+    let is_wanted = census.is_host_known && census.voters().count() < VOTERS;
+    match (seat, here) {
+        // That member's log is lost, or its host was killed before it could note the seat.
+        (Seat::None, Some(former)) => Step::Remove(former.id),
+        (Seat::None, None) if is_wanted => {
+            census.members.iter().find(|member| member.is_learner).map_or(Step::Apply, |rival| Step::WaitFor(rival.id))
+        }
+        (Seat::None, None) => Step::Rest,
+        (_, None) => Step::Take(Seat::None),
+        (Seat::Learning { member_id, .. } | Seat::Voting { member_id, .. }, Some(other)) if other.id != *member_id => {
+            Step::Take(Seat::None)
+        }
+        (Seat::Voting { .. }, Some(_)) => Step::Rest,
+        (_, Some(me)) if !me.is_learner => Step::Take(Seat::Voting { cluster_id: census.cluster_id, member_id: me.id }),
+        (_, Some(me)) if is_wanted => Step::Promote(me.id),
+        (_, Some(me)) => Step::Remove(me.id),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use blockpool_cluster::etcd::EtcdMember;
+
+    const ME: u64 = 9;
+    const LEARNING: Seat = Seat::Learning { cluster_id: 1, member_id: ME, peers: String::new() };
+    const VOTING: Seat = Seat::Voting { cluster_id: 1, member_id: ME };
+
+    fn step(seat: &Seat, voters: &[u64], learner: Option<u64>, is_host_known: bool) -> Step {
+        let member =
+            |id: u64| EtcdMember { id, peer_url: id.to_string(), client_url: None, is_learner: Some(id) == learner };
+        let members = voters.iter().copied().chain(learner).map(member).collect();
+        next_step(seat, &Census { cluster_id: 1, revision: 1, members, revoked: [].into(), is_host_known }, "9")
+    }
+
+    #[test]
+    fn a_free_seat_is_taken_by_way_of_learning_and_by_one_host() {
+        assert_eq!(step(&Seat::None, &[1, 2], None, true), Step::Apply);
+        assert_eq!(step(&Seat::None, &[1, 2], Some(3), true), Step::WaitFor(3));
+        assert_eq!(step(&Seat::None, &[1, 2, 3], None, true), Step::Rest);
+        assert_eq!(step(&LEARNING, &[1, 2], Some(ME), true), Step::Promote(ME));
+        assert_eq!(step(&LEARNING, &[1, 2, 3], Some(ME), true), Step::Remove(ME));
+        assert_eq!(step(&LEARNING, &[1, 2, ME], None, true), Step::Take(VOTING));
+        assert_eq!(step(&Seat::Founding { token: 0 }, &[ME], None, false), Step::Take(VOTING));
+    }
+
+    #[test]
+    fn a_forgotten_host_gets_no_vote_and_a_lost_member_is_replaced() {
+        assert_eq!(step(&Seat::None, &[1], None, false), Step::Rest);
+        assert_eq!(step(&LEARNING, &[1], Some(ME), false), Step::Remove(ME));
+        assert_eq!(step(&VOTING, &[1, 2, ME], None, false), Step::Rest);
+        assert_eq!(step(&VOTING, &[1, 2], None, false), Step::Take(Seat::None));
+        assert_eq!(step(&Seat::None, &[1, 2, ME], None, true), Step::Remove(ME));
+    }
+}
