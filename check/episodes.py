@@ -1883,6 +1883,36 @@ def strangers(rig):
     rig.finish()
 
 
+@episode(ANY)
+def revoked_host(rig):
+    """A paused host is forgotten by a command that is killed and repeated, while another host is cut off. It wakes, and is enrolled anew."""
+    lab = rig.lab
+    rig.up(2)
+    rig.usual_disks()
+    rig.boot()
+    rig.put_on_trial(P.REVOKED)
+    gone, absent = rig.draw.sample(lab.hosts, 2)
+    tls, others = lab.folder / "tls", [host for host in lab.hosts if host != gone]
+    key = shutil.copytree(tls / gone, rig.folder / "old-key")
+    calls = {host: outsiders.call_as_operator(rig, host, key) for host in others}
+    rig.observe([P.REVOKED], all(calls.values()), "a valid certificate was refused")
+    with rig.not_watching():
+        lab.should_run.discard(gone)
+        with lab.paused(gone):
+            rig.insist([P.TRUTH], f"{gone} to be missed", lambda: f"{gone}: down" not in lab.attempt("status")[1])
+            with lab.cut(absent):
+                due = time.monotonic() + rig.draw.uniform(2.5, 4)
+                lab.kill_when(lambda: time.monotonic() > due, "forget", gone)
+                rig.must_run([P.INTERRUPTED], "forget", gone)
+        rig.insist([P.REVOKED], f"the daemon of {gone} to end", lambda: lab.pid(gone))
+        rig.insist([P.REVOKED], "the old key to be refused", lambda: [it for it in others if outsiders.call_as_operator(rig, it, key)])
+        rig.insist([P.REVOKED], "its connections to be cut", lambda: [it for it in others if outsiders.is_answered(calls[it])])
+        lab.operate("ca", "enrol", gone, "--ca", tls / "authority", "--out", tls / gone)
+        lab.start(gone)
+    rig.observe([P.REVOKED], not outsiders.call_as_operator(rig, gone, key), "a new daemon admitted a revoked certificate")
+    rig.finish()
+
+
 # No rest between faults
 
 

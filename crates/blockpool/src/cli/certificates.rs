@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use blockpool_cluster::tls::{self, Authority, PUBLIC, Serial, write_file};
 use blockpool_config::Config;
 use clap::{Args, Subcommand, ValueEnum};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 #[derive(Subcommand)]
@@ -36,6 +37,8 @@ pub enum CaCommand {
     },
     /// Write the list of revoked certificates, for a site's own etcd
     Crl {
+        /// What `blockpool ca list --json` has printed
+        list: PathBuf,
         /// The authority's folder
         #[arg(long, value_name = "DIR")]
         ca: PathBuf,
@@ -97,8 +100,9 @@ pub async fn run(config: &Path, command: CaCommand) -> Result<()> {
             operator().await?.revoke_unused(&[serial]).await?;
         }
         CaCommand::Revoke { name, .. } => operator().await?.revoke_name(&name.expect("it is required")).await?,
-        CaCommand::Crl { ca, out } => {
-            let list = Authority::open(&ca)?.revocation_list(&operator().await?.revoked_certificates().await?)?;
+        CaCommand::Crl { list, ca, out } => {
+            let revoked = read_revoked(&list).with_context(|| format!("can't read the list in {}", list.display()))?;
+            let list = Authority::open(&ca)?.revocation_list(&revoked)?;
             write_file(&out, "revoked.crl", list, PUBLIC)?;
         }
     }
@@ -124,6 +128,11 @@ async fn enrol(config: &Path, Enrolment { name, ca, out, role, addresses }: Enro
     authority.hand_out(role.into(), &issued)?;
     print::text(&format!("enrolled {name}; copy {} to it", out.display()));
     Ok(())
+}
+
+fn read_revoked(list: &Path) -> Result<BTreeSet<Serial>> {
+    let rows: Vec<CertificateRow> = serde_json::from_slice(&std::fs::read(list)?)?;
+    rows.iter().filter(|row| row.revoked).map(|row| Ok(row.serial.parse()?)).collect()
 }
 
 fn print_list(rows: &[CertificateRow], as_json: bool) {

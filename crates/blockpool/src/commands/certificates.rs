@@ -6,7 +6,7 @@ use blockpool_cluster::etcd::{Holding, HostEntry};
 use blockpool_cluster::links::HostClient;
 use blockpool_cluster::tls::Serial;
 use futures::future::join_all;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -17,7 +17,7 @@ const TOLD_WITHIN: Duration = Duration::from_secs(3);
 /// As X.509 allows for a common name.
 const MOST_HOLDER_BYTES: usize = 64;
 
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 pub struct CertificateRow {
     /// None for one that was revoked by its file.
     pub name: Option<String>,

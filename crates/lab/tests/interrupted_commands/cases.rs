@@ -36,6 +36,10 @@ pub const NOT_STOPPED: &[&str] = &[
     "libvirt plug", "libvirt hook", "libvirt watch", "libvirt retry",
     // This changes it only as `disk resize` does, and needs libvirt.
     "libvirt resize",
+    // These need machines of their own, on which `end_to_end/guide/setting_up.rs` stops the first two.
+    "init", "join", "etcd reset", "etcd run",
+    // This writes one new file, which nothing uses until the command has printed its token.
+    "invite",
     // These are the daemon, which `make check` stops.
     "host", "writer",
 ];

@@ -2,6 +2,7 @@
 
 use super::guest::{Guest, assert_nothing_lost, restart_guests, start_guests};
 use super::page::Procedure;
+use super::setting_up::managed_site;
 use super::site::{ANY, HOSTS, Site};
 
 pub fn hosts_are_upgraded_under_their_guests(guide: &Procedure) {
@@ -41,7 +42,7 @@ pub fn a_host_gets_a_new_address(guide: &Procedure) {
 }
 
 pub fn the_site_is_shut_down_and_started(guide: &Procedure) {
-    let site = Site::install();
+    let site = managed_site();
     let guests = start_guests(&site);
     let drain = guide.next("drain");
     assert!(!site.start(ANY, drain.script()).finish().status.success(), "a forgotten VM should stop the shutdown");

@@ -8,6 +8,7 @@ mod page;
 mod power_cuts;
 mod recovery;
 mod running_vms;
+mod setting_up;
 mod site;
 mod snapshots;
 mod trouble;
@@ -17,6 +18,9 @@ use blockpool_lab::abilities::Ability;
 use page::Procedure;
 
 const README: &str = "README.md";
+const GETTING_STARTED: &str = "docs/getting-started.md";
+const OWN_ETCD: &str = "docs/own-etcd.md";
+const SECURITY: &str = "docs/security.md";
 const OPERATIONS: &str = "docs/operations.md";
 const POWER_CUTS: &str = "docs/power-cuts.md";
 const UPGRADING: &str = "docs/upgrading.md";
@@ -36,8 +40,12 @@ macro_rules! procedures {
 
 procedures! {
     installing::a_local_cluster_is_tried_by_hand: README, ["Try it"];
-    installing::bare_hosts_become_a_cluster: OPERATIONS, site::INSTALLING;
-    installing::the_drill_fences_a_frozen_host_once_it_is_off: OPERATIONS, ["6. Check it"];
+    setting_up::eight_commands_lead_to_a_running_vm: GETTING_STARTED, ["Installing", "A first VM"];
+    setting_up::a_fourth_host_takes_the_place_of_one_that_leaves: OPERATIONS, ["Adding a host"];
+    setting_up::the_first_host_dies_and_is_replaced: OPERATIONS, ["Replacing a dead host"];
+    setting_up::a_lost_certificate_is_shut_out_of_etcd: SECURITY, ["Revocation"];
+    installing::bare_hosts_become_a_cluster: OWN_ETCD, site::INSTALLING;
+    installing::the_drill_fences_a_frozen_host_once_it_is_off: OPERATIONS, ["The drill"];
     installing::prometheus_accepts_its_configuration: OPERATIONS, ["Watching"];
     running_vms::a_vm_on_a_clone_outlives_a_restart: OPERATIONS, ["Running VMs", "QEMU"];
     running_vms::a_disk_follows_its_vm_through_starts_and_migrations: OPERATIONS, ["Attachments"];
@@ -63,6 +71,8 @@ procedures! {
     snapshots::a_running_vm_is_snapshotted_backed_up_and_restored: SNAPSHOTS,
         ["Taking and reading a snapshot", "Reverting and deleting", "A golden image from a VM", "Backups"];
     recovery::etcd_is_lost_under_running_guests: RECOVERY, ["Empty etcd", "Recover"];
+    recovery::a_sites_own_etcd_is_emptied_and_told_of_revocations: OWN_ETCD, ["Revoking at etcd", "Emptying etcd"];
+    recovery::new_machines_are_set_up_on_the_old_array: RECOVERY, ["On new machines"];
     recovery::etcd_is_lost_with_one_host: RECOVERY, ["Recover without some hosts"];
     recovery::a_disk_comes_back_without_its_manifest: RECOVERY, ["A disk without a manifest"];
     recovery::only_the_array_is_left: RECOVERY, ["Recover without some hosts"];

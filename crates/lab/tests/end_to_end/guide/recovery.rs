@@ -1,20 +1,43 @@
 //! docs/recovery.md.
 
 use super::guest::{Guest, assert_nothing_lost, desktop_image, restart_guests, start_guests};
-use super::page::Procedure;
+use super::page::{Code, Procedure};
+use super::setting_up::{EtcdCaller, init_and_join, managed_site};
 use super::site::{ANY, FenceAgent, HOSTS, INSTALLING, Site};
 use super::trouble::{start_afresh, vouch_for};
-use super::{OPERATIONS, RECOVERY};
+use super::{GETTING_STARTED, OWN_ETCD, RECOVERY};
 
 pub fn etcd_is_lost_under_running_guests(guide: &Procedure) {
+    let site = managed_site();
+    let [stop, reset, recover] = ["systemctl stop", "etcd reset", "blockpool recover"].map(|words| guide.next(words));
+    let refusal = |before| site.start("hv1", &format!("{before}\n{}", reset.text)).finish().stderr;
+    assert!(refusal("").contains("is running") && refusal(&stop.text).contains("is not lost"));
+    recover_under_guests(&site, [stop, reset, recover]);
+    site.sh(ANY, "until [ \"$(jq length /var/lib/blockpool/endpoints.json)\" = 3 ]; do sleep 0.2; done");
+}
+
+pub fn a_sites_own_etcd_is_emptied_and_told_of_revocations(guide: &Procedure) {
     let site = Site::install();
-    let [vm1, vm2, vm3] = start_guests(&site);
+    let [revoke, tell, stop, empty] = ["ca revoke", "ca crl", "stop etcd", "mv /var/lib/etcd"].map(|it| guide.next(it));
+    recover_under_guests(&site, [stop, empty, Procedure::read(RECOVERY, &["Recover"]).next("blockpool recover")]);
+
+    let callers = [2379, 2380].map(|port| EtcdCaller::connect(&site, "hv3", "/etc/blockpool/tls", port));
+    site.sh(ANY, "blockpool evacuate hv3; blockpool forget hv3");
+    site.run(revoke);
+    site.sh("hv3", "systemctl stop etcd");
+    site.run(tell.with("systemctl restart", "[ $HOSTNAME = hv3 ] || systemctl restart"));
+    callers.into_iter().for_each(|caller| caller.is_shut_out(&site));
+    site.sh(ANY, "blockpool disk create after --size 1MiB");
+}
+
+fn recover_under_guests(site: &Site, [stop, empty, recover]: [Code; 3]) {
+    let [vm1, vm2, vm3] = start_guests(site);
     site.sh(ANY, "blockpool disk durable-flush vm2 on");
-    site.run(guide.next("systemctl stop etcd"));
-    site.run(guide.next("mv /var/lib/etcd"));
+    site.run(stop);
+    site.run(empty);
     // One VM is shut down, and two are left running.
     let (_, content) = vm3.stop();
-    site.run(guide.next("blockpool recover"));
+    site.run(recover);
     site.wait_until_serving(&HOSTS);
     [&vm1, &vm2].into_iter().for_each(Guest::goes_on);
 
@@ -22,7 +45,7 @@ pub fn etcd_is_lost_under_running_guests(guide: &Procedure) {
     assert_eq!(site.disk("vm2")["durable_flush"], true);
     site.assert_holds("hv1", "desktop", &desktop_image());
     site.assert_holds("hv3", "vm3", &content);
-    assert_nothing_lost(&site, "array", [vm1, vm2, Guest::start(&site, "hv3", "vm3", content)]);
+    assert_nothing_lost(site, "array", [vm1, vm2, Guest::start(site, "hv3", "vm3", content)]);
 }
 
 pub fn etcd_is_lost_with_one_host(guide: &Procedure) {
@@ -30,7 +53,7 @@ pub fn etcd_is_lost_with_one_host(guide: &Procedure) {
     let [vm1, vm2, vm3] = start_guests(&site);
     site.sh(ANY, "blockpool disk durable-flush vm3 on");
     vm3.goes_on();
-    let usual = Procedure::read(RECOVERY, &["Empty etcd", "Recover"]);
+    let usual = Procedure::read(OWN_ETCD, &["Emptying etcd"]);
     site.run(usual.next("systemctl stop etcd"));
     let disks = [vm1.stop(), vm2.stop()];
     site.power_off(&["hv3"]);
@@ -38,7 +61,6 @@ pub fn etcd_is_lost_with_one_host(guide: &Procedure) {
     site.run(usual.next("mv /var/lib/etcd"));
 
     // The page's first try is left out here. It would wait as long for hv3.
-    _ = usual.next("blockpool recover");
     site.run(guide.next("--abandon-hosts"));
     vouch_for(&site, guide.quoted("blockpool fence"), "hv3");
     site.wait_until_serving(&HOSTS[..2]);
@@ -53,6 +75,25 @@ pub fn etcd_is_lost_with_one_host(guide: &Procedure) {
 
 /// The new machines get the old ones' names and addresses.
 pub fn only_the_array_is_left(guide: &Procedure) {
+    let recover = guide.next("--abandon-hosts");
+    lose_all_but_the_array(guide, |site| {
+        let installing = Procedure::read(OWN_ETCD, &INSTALLING);
+        site.set_up_machines(&installing, FenceAgent::Configured);
+        site.run(installing.next("array init").with("blockpool array init", recover.script().trim()));
+    });
+}
+
+pub fn new_machines_are_set_up_on_the_old_array(guide: &Procedure) {
+    let afterwards = Procedure::read(RECOVERY, &["Recover without some hosts"]);
+    _ = afterwards.next("--abandon-hosts");
+    lose_all_but_the_array(&afterwards, |site| {
+        let installing = Procedure::read(GETTING_STARTED, &["Installing"]);
+        let [install, _, join] = ["apt install", "init", "join"].map(|words| installing.next(words));
+        init_and_join(site, [install, guide.next("--recover"), join]);
+    });
+}
+
+fn lose_all_but_the_array(guide: &Procedure, set_up_anew: impl FnOnce(&Site)) {
     let site = Site::install();
     let guests = start_guests(&site);
     let drained = guests.each_ref().map(Guest::acknowledged);
@@ -61,9 +102,7 @@ pub fn only_the_array_is_left(guide: &Procedure) {
     site.cut_power();
     let dead = guests.map(Guest::died);
 
-    let installing = Procedure::read(OPERATIONS, &INSTALLING);
-    site.set_up_machines(&installing, FenceAgent::Configured);
-    site.run(installing.next("array init").with("blockpool array init", guide.next("--abandon-hosts").script().trim()));
+    set_up_anew(&site);
     site.run(guide.next("disk reopen"));
     HOSTS.iter().for_each(|host| vouch_for(&site, guide.quoted("blockpool fence"), host));
     site.run(guide.quoted("blockpool drain"));
@@ -77,11 +116,11 @@ pub fn a_disk_comes_back_without_its_manifest(guide: &Procedure) {
     let [vm1, vm2, vm3] = start_guests(&site);
     let identity = site.disk("vm1")["folder"].as_str().unwrap().rsplit('/').next().unwrap().to_owned();
     site.sh(ANY, &format!("rm /srv/blockpool/_manifest.{identity}.*"));
-    let usual = Procedure::read(RECOVERY, &["Empty etcd", "Recover"]);
+    let usual = Procedure::read(OWN_ETCD, &["Emptying etcd"]);
     site.run(usual.next("systemctl stop etcd"));
     site.run(usual.next("mv /var/lib/etcd"));
     let mut disks = [vm1, vm2, vm3].map(Guest::stop);
-    assert!(site.run(usual.next("blockpool recover")).contains(&identity));
+    assert!(site.run(Procedure::read(RECOVERY, &["Recover"]).next("blockpool recover")).contains(&identity));
     site.wait_until_serving(&HOSTS);
 
     site.run(guide.next("disk restore").with("0123456789abcdef", &identity));

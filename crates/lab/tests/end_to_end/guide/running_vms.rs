@@ -14,7 +14,7 @@ use std::fs;
 const EXAMPLE_PINNED_NAME: &str = "desktop@5f3a9c0d12e4b678";
 
 /// Boots Linux by the guide's command line.
-fn boot(site: &Site, host: &str, command: &Code) -> Vm {
+pub fn boot(site: &Site, host: &str, command: &Code) -> Vm {
     let home = site.home(host);
     for file in ["vmlinuz", "initrd.img"] {
         fs::copy(guest_file(file), home.join(file)).unwrap();

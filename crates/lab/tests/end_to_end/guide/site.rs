@@ -8,6 +8,7 @@
 //! |---|---|
 //! | A line `# On …` | Chooses the machines for the lines that follow: see [`Site::machines_for`] |
 //! | `address=192.0.2.1` | Each host's own address |
+//! | `blockpool init`, `blockpool join` | The same with little memory |
 //! | A placeholder such as `NAME` | What the test gives to [`Code::with`] |
 //! | `apt`, `systemctl`, `scp`, `make`, QEMU with KVM, the fence agent | The stand-ins in `machine/bin` |
 
@@ -31,13 +32,15 @@ use tempfile::TempDir;
 
 pub const HOSTS: [&str; 3] = ["hv1", "hv2", "hv3"];
 pub const ADMIN: &str = "admin";
+const MACHINES: [&str; 4] = [ADMIN, "hv1", "hv2", "hv3"];
 /// Stands for "any host".
 pub const ANY: &str = "hv2";
 
 /// The folders that file servers can serve. The first is the array.
 const FOLDERS: [&str; 3] = ["array", "second", "third"];
 
-pub const INSTALLING: [&str; 5] = ["1. The package", "2. Certificates", "3. etcd", "4. The array", "5. blockpool"];
+/// For a site with its own etcd.
+pub const INSTALLING: [&str; 4] = ["1. The package", "2. Certificates", "3. etcd", "4. blockpool"];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum FenceAgent {
@@ -69,13 +72,13 @@ impl Site {
         Site { machines: RefCell::default(), file_servers: RefCell::default(), hub, dir, _slot: slot }
     }
 
-    /// A cluster with a fence agent.
+    /// A cluster with its own etcd, and a fence agent.
     pub fn install() -> Site {
         Site::install_with(FenceAgent::Configured)
     }
 
     pub fn install_with(agent: FenceAgent) -> Site {
-        Site::install_by(&Procedure::read(super::OPERATIONS, &INSTALLING), agent)
+        Site::install_by(&Procedure::read(super::OWN_ETCD, &INSTALLING), agent)
     }
 
     /// Takes bare machines through the guide's steps for installing.
@@ -90,18 +93,22 @@ impl Site {
 
     /// Starts new machines in the place of any that there were, and installs up to the last step.
     pub fn set_up_machines(&self, guide: &Procedure, agent: FenceAgent) {
-        let machines = [ADMIN, "hv1", "hv2", "hv3"];
-        self.power_off(&machines);
-        for machine in machines {
-            self.in_hub("rm").arg("-rf").args([self.path("layers").join(machine), self.home(machine)]).succeeds();
-        }
-        self.power_on(&machines);
-        machines.iter().for_each(|machine| self.give_package(machine, "blockpool_0_all.deb"));
+        self.start_bare(&MACHINES);
         self.run(guide.next("apt install"));
         self.run(guide.next("ca create"));
         self.run(guide.next("/etc/default/etcd"));
         self.mount("array", "/srv/blockpool");
         self.configure(agent);
+    }
+
+    /// Starts new machines in the place of any that had these names. Each has the package in its home folder.
+    pub fn start_bare(&self, machines: &[&str]) {
+        self.power_off(machines);
+        for machine in machines {
+            self.in_hub("rm").arg("-rf").args([self.path("layers").join(machine), self.home(machine)]).succeeds();
+        }
+        self.power_on(machines);
+        machines.iter().for_each(|machine| self.give_package(machine, "blockpool_0_all.deb"));
     }
 
     /// Edits the packaged configuration, as the guide tells its reader to.
@@ -162,6 +169,8 @@ impl Site {
             ("any host", vec![vec![ANY]]),
             ("every host", vec![HOSTS.into_iter().filter(|host| self.is_on(host)).collect()]),
             ("each host in turn", HOSTS.map(|host| vec![host]).to_vec()),
+            ("each other host", vec![HOSTS[1..].to_vec()]),
+            ("the new machine", vec![vec![ADMIN]]),
             ("the admin machine", vec![vec![ADMIN]]),
         ];
         places.extend(HOSTS.map(|host| (host, vec![vec![host]])));
@@ -235,7 +244,7 @@ impl Site {
         server.args(["array", "--latency=200us", "--iops=100000", "--volatile-cache"]);
         server.arg(format!("--listen={}", control_address(folder)));
         server.arg("--dir").arg(self.path(&format!("{folder}-state"))).arg("--export").arg(self.path(folder));
-        let mounts = HOSTS.map(|host| self.path(&format!("mounts/{folder}/{host}")));
+        let mounts = MACHINES.map(|host| self.path(&format!("mounts/{folder}/{host}")));
         let mut server = server.args(mounts.iter().flat_map(|mount| ["--mount".as_ref(), mount.as_os_str()])).start();
         wait_until("the file server has mounted its folder", || {
             assert!(server.is_running(), "the file server has ended");
@@ -268,14 +277,16 @@ impl Site {
 
     /// Mounts a file server's folder on every host, now and at each boot, in the place of what was there.
     pub fn mount(&self, folder: &str, at: &str) {
-        for host in HOSTS {
-            let script = format!(
-                "! grep -q ' {at} ' /etc/fstab || umount --lazy --no-canonicalize {at}; mkdir -p {at}
-                sed -i '\\| {at} |d' /etc/fstab
-                echo /site/mounts/{folder}/{host} {at} none bind >>/etc/fstab; mount {at}"
-            );
-            self.sh(host, &script);
-        }
+        HOSTS.iter().for_each(|host| self.mount_on(host, folder, at));
+    }
+
+    pub fn mount_on(&self, machine: &str, folder: &str, at: &str) {
+        let script = format!(
+            "! grep -q ' {at} ' /etc/fstab || umount --lazy --no-canonicalize {at}; mkdir -p {at}
+            sed -i '\\| {at} |d' /etc/fstab
+            echo /site/mounts/{folder}/{machine} {at} none bind >>/etc/fstab; mount {at}"
+        );
+        self.sh(machine, &script);
     }
 
     /// Copies the array's folder as it is at one instant. Hosts find the copy at `/snapshot`.
@@ -353,11 +364,13 @@ impl Site {
 impl Drop for Site {
     /// Shows the hosts' logs after a failure. A daemon that panicked fails a test that would otherwise have passed.
     fn drop(&mut self) {
-        let logs = HOSTS.map(|host| fs::read_to_string(self.path(host).join("blockpool.log")).unwrap_or_default());
+        let files =
+            MACHINES.map(|host| ["blockpool", "blockpool-etcd"].map(|unit| format!("{host}/{unit}.log"))).concat();
+        let logs = Vec::from_iter(files.iter().map(|file| fs::read_to_string(self.path(file)).unwrap_or_default()));
         let (failed, panicked) = (std::thread::panicking(), logs.iter().any(|log| log.contains("panicked at")));
-        for (host, log) in HOSTS.iter().zip(&logs).filter(|_| failed || panicked) {
+        for (file, log) in files.iter().zip(&logs).filter(|_| failed || panicked) {
             let lines: Vec<&str> = log.lines().collect();
-            eprintln!("--- {host}\n{}", lines[lines.len().saturating_sub(30)..].join("\n"));
+            eprintln!("--- {file}\n{}", lines[lines.len().saturating_sub(30)..].join("\n"));
         }
         assert!(failed || !panicked, "a daemon panicked");
     }
