@@ -112,6 +112,11 @@ impl Operator {
         if !silent.is_empty() {
             notice(&format!("no answer from {}, which will learn of the revocation from etcd", some_of(&silent)));
         }
+        if self.managed.is_none() && !serials.is_empty() {
+            notice(
+                "if this site has its own etcd, that admits the certificate until you tell it; see docs/own-etcd.md",
+            );
+        }
         kept.map(drop)
             .context("it is revoked, but would be valid again if etcd were lost; mend the array, and run this again")
     }

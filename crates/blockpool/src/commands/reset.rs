@@ -164,7 +164,9 @@ pub(super) fn ensure_can_be_reset<'a>(disk: &'a DiskRecord, to: Option<&'a Image
     let name = &disk.name;
     ensure!(disk.home.is_none(), "disk {name} is plain, and only a layered disk can be reset; clone the image anew");
     let Some(image) = to.or(disk.next_origin.as_ref()).or(disk.origin.as_ref()) else {
-        bail!("disk {name} is no clone, so it has no image to go back to; give it one with `blockpool disk reset --to`")
+        bail!(
+            "disk {name} is no clone, so it has no image to go back to; give it one with `blockpool disk reset --to IMAGE`"
+        )
     };
     Ok(image)
 }

@@ -48,6 +48,8 @@ impl Member {
         // Whoever can open the sockets needs no certificate.
         let folder = folder(managed);
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+        // An etcd that was killed has left them, and the next would take them for being in use.
+        [CLIENT_SOCKET, PEER_SOCKET].into_iter().for_each(|socket| _ = fs::remove_file(folder.join(socket)));
         let serve = |port: Port, address| {
             let listener = listen(address).with_context(|| format!("can't listen on {address} for etcd"))?;
             anyhow::Ok(JoinSet::from_iter([port.serve(listener)]))

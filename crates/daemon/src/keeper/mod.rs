@@ -63,7 +63,7 @@ impl Keeper<'_> {
                 if failure != last_failure {
                     tracing::warn!("{text}");
                 }
-                sleep(SHORT_REST).await;
+                sleep(if self.is_spare() { LONG_REST } else { SHORT_REST }).await;
             }
             last_failure = failure;
         }
@@ -82,10 +82,16 @@ impl Keeper<'_> {
             Step::Promote(id) => self.quorum.promote(id).await?,
             Step::Remove(id) => self.quorum.remove(id).await?,
             Step::WaitFor(learner) => self.wait_for(learner).await?,
-            Step::Rest if self.seat == Seat::None && census.voters().count() >= VOTERS => sleep(LONG_REST).await,
+            Step::Rest if self.is_spare() => sleep(LONG_REST).await,
             Step::Rest => timeout(SHORT_REST, self.quorum.until_revocation(&census)).await.unwrap_or(Ok(()))?,
         }
         Ok(())
+    }
+
+    /// etcd had all its members when this host last heard, and it is none of them.
+    fn is_spare(&self) -> bool {
+        let own = Managed::client_url_at(self.managed.address);
+        self.managed.endpoints().is_ok_and(|urls| urls.len() >= VOTERS && !urls.contains(&own))
     }
 
     async fn run_member(&mut self) -> Result<()> {

@@ -138,7 +138,7 @@ def reads(client):
 lost, kept = connect({lost:?}), connect({kept:?})
 clients = [lambda: lost, lambda: connect({lost:?}), lambda: kept, lambda: connect({kept:?})]
 print(*map(reads, clients))
-subprocess.run([{blockpool:?}, "--config", {config:?}, "ca", "revoke", "--certificate", {certificate:?}], check=True)
+subprocess.check_output([{blockpool:?}, "--config", {config:?}, "ca", "revoke", "--certificate", {certificate:?}])
 print(*map(reads, clients))
 "#
     );

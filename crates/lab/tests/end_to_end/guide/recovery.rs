@@ -2,7 +2,7 @@
 
 use super::guest::{Guest, assert_nothing_lost, desktop_image, restart_guests, start_guests};
 use super::page::{Code, Procedure};
-use super::setting_up::{EtcdCaller, init_and_join, managed_site};
+use super::setting_up::{EtcdCaller, init_and_join, installing, managed_site};
 use super::site::{ANY, FenceAgent, HOSTS, INSTALLING, Site};
 use super::trouble::{start_afresh, vouch_for};
 use super::{GETTING_STARTED, OWN_ETCD, RECOVERY};
@@ -25,6 +25,7 @@ pub fn a_sites_own_etcd_is_emptied_and_told_of_revocations(guide: &Procedure) {
     site.sh(ANY, "blockpool evacuate hv3; blockpool forget hv3");
     site.run(revoke);
     site.sh("hv3", "systemctl stop etcd");
+    // hv3 is no member any more, and stays on only for its callers.
     site.run(tell.with("systemctl restart", "[ $HOSTNAME = hv3 ] || systemctl restart"));
     callers.into_iter().for_each(|caller| caller.is_shut_out(&site));
     site.sh(ANY, "blockpool disk create after --size 1MiB");
@@ -75,25 +76,6 @@ pub fn etcd_is_lost_with_one_host(guide: &Procedure) {
 
 /// The new machines get the old ones' names and addresses.
 pub fn only_the_array_is_left(guide: &Procedure) {
-    let recover = guide.next("--abandon-hosts");
-    lose_all_but_the_array(guide, |site| {
-        let installing = Procedure::read(OWN_ETCD, &INSTALLING);
-        site.set_up_machines(&installing, FenceAgent::Configured);
-        site.run(installing.next("array init").with("blockpool array init", recover.script().trim()));
-    });
-}
-
-pub fn new_machines_are_set_up_on_the_old_array(guide: &Procedure) {
-    let afterwards = Procedure::read(RECOVERY, &["Recover without some hosts"]);
-    _ = afterwards.next("--abandon-hosts");
-    lose_all_but_the_array(&afterwards, |site| {
-        let installing = Procedure::read(GETTING_STARTED, &["Installing"]);
-        let [install, _, join] = ["apt install", "init", "join"].map(|words| installing.next(words));
-        init_and_join(site, [install, guide.next("--recover"), join]);
-    });
-}
-
-fn lose_all_but_the_array(guide: &Procedure, set_up_anew: impl FnOnce(&Site)) {
     let site = Site::install();
     let guests = start_guests(&site);
     let drained = guests.each_ref().map(Guest::acknowledged);
@@ -102,13 +84,28 @@ fn lose_all_but_the_array(guide: &Procedure, set_up_anew: impl FnOnce(&Site)) {
     site.cut_power();
     let dead = guests.map(Guest::died);
 
-    set_up_anew(&site);
+    let installing = Procedure::read(OWN_ETCD, &INSTALLING);
+    site.set_up_machines(&installing, FenceAgent::Configured);
+    site.run(installing.next("array init").with("blockpool array init", guide.next("--abandon-hosts").script().trim()));
     site.run(guide.next("disk reopen"));
     HOSTS.iter().for_each(|host| vouch_for(&site, guide.quoted("blockpool fence"), host));
     site.run(guide.quoted("blockpool drain"));
     let kept = dead.iter().zip([drained[0], drained[1], dead[2].flushed]);
     let guests: Vec<Guest> = kept.map(|(dead, earliest)| start_afresh(&site, "hv3", dead, earliest)).collect();
     assert_nothing_lost(&site, "array", guests);
+}
+
+pub fn new_machines_are_set_up_on_the_old_array(guide: &Procedure) {
+    let site = Site::install();
+    let disks = start_guests(&site).map(Guest::stop);
+    let recover = guide.next("--recover");
+    assert!(site.start("hv1", recover.script()).finish().stderr.contains("set up by hand"));
+    site.sh(ANY, "blockpool drain");
+    HOSTS.iter().for_each(|host| _ = site.sh(host, "systemctl stop blockpool"));
+
+    let [install, _, join] = installing(&Procedure::read(GETTING_STARTED, &["Installing"]));
+    init_and_join(&site, [install, recover, join]);
+    assert_nothing_lost(&site, "array", restart_guests(&site, disks));
 }
 
 pub fn a_disk_comes_back_without_its_manifest(guide: &Procedure) {

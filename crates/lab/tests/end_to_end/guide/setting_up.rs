@@ -18,7 +18,7 @@ pub fn managed_site() -> Site {
     site_by(installing(&Procedure::read(GETTING_STARTED, &["Installing"])))
 }
 
-fn installing(guide: &Procedure) -> [Code; 3] {
+pub fn installing(guide: &Procedure) -> [Code; 3] {
     ["apt install", "blockpool init", "blockpool join"].map(|words| guide.next(words))
 }
 
