@@ -28,7 +28,7 @@ const PROFILES: Range<u64> = 1536 * MIB..Activity::BYTES;
 const PROFILE_BYTES: u64 = 2 * MIB;
 
 /// Old partitioning tools start the first partition at this sector, so its file system's blocks straddle the disk's.
-const OLD_PARTITION_START: u64 = 63 * SECTOR;
+pub(crate) const OLD_PARTITION_START: u64 = 63 * SECTOR;
 const REMEMBERED_WRITES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,8 +5,12 @@ mod activity;
 pub mod content;
 pub mod ledger;
 pub mod load;
+mod persistent;
 pub mod plan;
 pub mod script;
+mod servers;
 pub mod trace;
 
 pub use activity::Activity;
+pub use persistent::Day;
+pub use servers::Server;

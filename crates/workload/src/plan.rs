@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::Activity;
 use crate::content::IMAGES;
 use crate::load::Load;
+use crate::persistent::Day;
+use crate::servers::Server;
+use crate::trace::Trace;
 
 /// One stretch of load. Times count from a start that all generators share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +75,40 @@ pub fn own_files(hosts: usize, desktops: u32, spread: Duration, seed: u64) -> [V
         (desktop.load, desktop.group) = (work(Activity::Download), Group::Heavy);
     }
     [all(Activity::SaveDocuments), later]
+}
+
+/// Servers fill their disks, and work on them after a restart of all hosts. One in fifteen is busy.
+pub fn servers(hosts: usize, servers: u32, length: Duration, seed: u64) -> [Vec<Assignment>; 2] {
+    let loads: [fn(Server) -> Load; 2] = [|server| Load::Fill { bytes: server.data_bytes() }, Load::Serve];
+    loads.map(|load| {
+        let mut all = fleet(hosts, servers, length / 10, load(Server { is_busy: false, length }), seed);
+        all.iter_mut().step_by(15).for_each(|busy| busy.load = load(Server { is_busy: true, length }));
+        all
+    })
+}
+
+/// Two days of persistent desktops, and after a restart of all hosts a new clone of each image, and then their morning.
+/// The new clones bring the images into the pool, which a large fleet pays for only once.
+pub fn persistent(
+    hosts: usize,
+    desktops: u32,
+    spread: Duration,
+    sample: u32,
+    is_updated: bool,
+    seed: u64,
+) -> [Vec<Assignment>; 4] {
+    let all = |day| fleet(hosts, desktops, spread, Load::Persistent { day, sample }, seed);
+    let new_clone = |image: u32| Assignment {
+        desktop: desktops + image,
+        image,
+        host: image as usize % hosts,
+        power_on: Duration::ZERO,
+        load: Load::Boot { trace: Trace::WindowsLogin, sample },
+        group: Group::Ordinary,
+    };
+    let (second, morning) =
+        if is_updated { (Day::SecondLoginAndUpdate, Day::BootAfterUpdate) } else { (Day::SecondLogin, Day::Boot) };
+    [all(Day::FirstLogin), all(second), (0..IMAGES).map(new_clone).collect(), all(morning)]
 }
 
 /// The n-th image is drawn 1/n as often as the first.

@@ -10,7 +10,7 @@ use crate::trace::{Kind, Request};
 #[derive(Clone, Copy, Debug)]
 pub struct Step {
     pub kind: Kind,
-    /// Logical, and with the length within one region.
+    /// Logical. A step that runs past its region goes on with whatever follows that on the disk.
     pub offset: u64,
     pub length: u32,
     /// For a write of content that all desktops write: the number of its first block in that content.

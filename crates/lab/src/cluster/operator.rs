@@ -23,6 +23,8 @@ pub struct DiskStatus {
     /// Relative to the array. The programs of 0.2.0 or earlier have none.
     #[serde(default)]
     pub folder: Option<String>,
+    #[serde(default)]
+    pub layout: String,
 }
 
 impl DiskStatus {

@@ -8,6 +8,7 @@ pub mod figures;
 pub mod generators;
 mod indexes;
 pub mod isolation;
+mod own_data;
 pub mod progress;
 mod qemu;
 mod report;
@@ -59,6 +60,14 @@ pub enum Scenario {
     OwnFiles,
     /// Office work in partitions that start at sector 63, so that hardly a write is aligned to 4 KiB
     Unaligned,
+    /// Servers that share nothing trickle small writes, and one in fifteen is busy. Hardly a request is aligned
+    Servers,
+    /// The same on plain disks
+    ServersPlain,
+    /// Persistent desktops boot after a restart of all hosts
+    Persistent,
+    /// The same after an update, which each has written at addresses of its own
+    Updated,
     /// One desktop of storm-small at a time, on a warm cache
     Alone,
     /// After a storm, every desktop boots on another host and reads what it wrote
@@ -138,6 +147,8 @@ pub fn run(setup: &Setup) -> anyhow::Result<Report> {
         Scenario::Workday | Scenario::Stream => steady::run,
         Scenario::OwnFiles => work::own_files,
         Scenario::Unaligned => work::unaligned,
+        Scenario::Servers | Scenario::ServersPlain => own_data::servers,
+        Scenario::Persistent | Scenario::Updated => own_data::persistent,
         Scenario::Alone => storm::alone,
         Scenario::Morning => storm::morning,
         Scenario::Patch => sharing::patch,

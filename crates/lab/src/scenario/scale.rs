@@ -67,6 +67,16 @@ impl Scale {
             Scenario::Workday => Scale { spread_s: 300.0, ..small },
             Scenario::Stream => Scale { desktops: 16, ..small },
             Scenario::OwnFiles => Scale { desktops: 256, array_iops: 20_000, spread_s: 4.0, ..small },
+            Scenario::Servers | Scenario::ServersPlain => {
+                Scale { hosts: 8, desktops: 120, array_iops: 20_000, spread_s: 30.0, ..small }
+            }
+            Scenario::Persistent | Scenario::Updated => Scale {
+                hosts: 4,
+                memory_bytes: 1 << 30,
+                desktops: 64,
+                array_iops: 20_000,
+                ..Scale::of(Scenario::Login)
+            },
             Scenario::Unaligned => Scale { desktops: 528, ..Scale::of(Scenario::OwnFiles) },
             Scenario::StormWide | Scenario::HotBlocks => {
                 Scale { desktops: 4_000, array_iops: 5_000, sample: 64, spread_s: 60.0, ..wide }

@@ -117,6 +117,11 @@ impl Volumes {
     }
 
     pub fn create_disks(&self, desktops: &[Assignment]) -> Result<()> {
+        self.create_disks_as(desktops, Layout::Layered)
+    }
+
+    /// Another build's commands make their usual kind.
+    pub fn create_disks_as(&self, desktops: &[Assignment], layout: Layout) -> Result<()> {
         let names = |desktop: &Assignment| (disk_name(desktop.desktop), image_name(desktop.image));
         let clones: Vec<(String, String)> = desktops.iter().map(names).collect();
         match &self.admin {
@@ -124,7 +129,7 @@ impl Volumes {
                 .iter()
                 .try_for_each(|(disk, image)| self.runtime.block_on(self.array.clone_volume(disk, image)))?,
             Admin::Library(operator) => {
-                self.runtime.block_on(operator.clone_disks(&clones, Layout::Layered, CloneSource::Trusted))?
+                self.runtime.block_on(operator.clone_disks(&clones, layout, CloneSource::Trusted))?
             }
             Admin::Commands(lab) => clone_by_command(lab, &clones)?,
         }
@@ -147,6 +152,15 @@ impl Volumes {
         while let Some(disk) = self.disks()?.into_iter().find(|disk| disk.state != "clean") {
             ensure!(Instant::now() < deadline, "{} is still {} after a drain", disk.name, disk.state);
             self.drain()?;
+        }
+        Ok(())
+    }
+
+    /// Waits until all disks are clean without a drain, or for this long.
+    pub fn let_disks_close(&self, limit: Duration) -> Result<()> {
+        let deadline = Instant::now() + limit;
+        while Instant::now() < deadline && self.disks()?.iter().any(|disk| disk.state != "clean") {
+            std::thread::sleep(Duration::from_millis(200));
         }
         Ok(())
     }
@@ -208,8 +222,10 @@ impl Volumes {
         self.runtime.block_on(stored::written(&self.array, id))
     }
 
+    /// Of the layered disks. A drained plain disk is checked by its volume.
     fn folders(&self) -> Result<BTreeMap<String, DiskId>> {
-        Ok(self.disks()?.into_iter().filter_map(|disk| disk.id().map(|id| (disk.name, id))).collect())
+        let layered = self.disks()?.into_iter().filter(|disk| disk.layout != "plain");
+        Ok(layered.filter_map(|disk| disk.id().map(|id| (disk.name, id))).collect())
     }
 }
 
