@@ -2,10 +2,12 @@
 
 use crate::error::{Error, Result};
 use crate::extent::{Content, Extent, Place, Slot};
+use crate::file::FileId;
 use crate::files::{Files, Freshness, OP_BYTES, READ_BYTES, side_by_side};
 use crate::io::{HomeOp, Io};
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, Fingerprint, Volume};
 use std::collections::VecDeque;
+use std::ops::Range;
 
 /// The longest read or write of a home volume.
 pub(crate) const HOME_BLOCKS: usize = READ_BYTES as usize / BLOCK_BYTES;
@@ -47,8 +49,10 @@ pub(crate) async fn read(
         }
     }
     stored.sort_unstable_by_key(|block| block.slot);
-    let from_segments = side_by_side(coalesce(&stored).into_iter().map(|run| read_run(files, run)));
-    let home_runs = at_home.chunk_by(|a, b| a.address + 1 == b.address).flat_map(|run| run.chunks(HOME_BLOCKS));
+    let from_segments = side_by_side(
+        coalesce(&stored, |block| span_in_segment(block.slot)).into_iter().map(|run| read_run(files, run)),
+    );
+    let home_runs = coalesce(&at_home, |block| span_at_home(block.address)).into_iter();
     let from_home = side_by_side(home_runs.filter_map(|run| Some(read_home(files, home?, run))));
     let (from_segments, from_home) = futures::join!(from_segments, from_home);
 
@@ -59,21 +63,69 @@ pub(crate) async fn read(
     results
 }
 
+/// Like [`read`], for extents of one block each. It spares the array those that the caller has in memory.
+pub(crate) async fn read_to_copy(
+    files: Files<'_, impl Io>,
+    home: Option<&Volume>,
+    extents: &[Extent],
+) -> Vec<(BlockAddr, Result<Block>)> {
+    let cached = Vec::from_iter(extents.iter().map(|extent| files.io.cached(&extent.content.fingerprint()?)));
+    let lacking = extents.iter().zip(&cached).filter(|(_, block)| block.is_none()).map(|(extent, _)| extent.clone());
+    let mut read = read(files, home, &Vec::from_iter(lacking)).await.into_iter();
+    let result = |(extent, block): (&Extent, Option<Block>)| {
+        block.map(|block| (extent.range.start, Ok(block))).or_else(|| read.next()).expect("each block has a result")
+    };
+    extents.iter().zip(cached).map(result).collect()
+}
+
+/// A segment, or None for the home volume, and some of its bytes.
+type Span = (Option<FileId>, Range<u64>);
+
+fn span_in_segment(slot: Slot) -> Span {
+    (Some(slot.file), slot.bytes())
+}
+
+fn span_at_home(address: BlockAddr) -> Span {
+    let start = address.saturating_mul(BLOCK_BYTES as u64);
+    (None, start..start.saturating_add(BLOCK_BYTES as u64))
+}
+
+fn paid_bytes(bytes: &Range<u64>) -> u64 {
+    (bytes.end - bytes.start).next_multiple_of(OP_BYTES)
+}
+
 /// A read goes on as long as the next block begins within the ops that it costs anyway.
-fn coalesce(mut blocks: &[Stored]) -> Vec<&[Stored]> {
+fn coalesce<T>(mut blocks: &[T], span: impl Fn(&T) -> Span) -> Vec<&[T]> {
     let mut runs = Vec::new();
-    while let Some(first) = blocks.first() {
-        let start = first.slot.bytes().start;
-        let joins = |pair: &[Stored]| {
-            let paid_end = start + (pair[0].slot.bytes().end - start).next_multiple_of(OP_BYTES);
-            let next = pair[1].slot.bytes();
-            pair[1].slot.file == first.slot.file && next.start <= paid_end && next.end - start <= READ_BYTES
+    while let Some((file, Range { start, .. })) = blocks.first().map(&span) {
+        let joins = |pair: &[T]| {
+            let [(_, last), (its_file, next)] = [&pair[0], &pair[1]].map(&span);
+            let follows = its_file == file && last.start <= next.start;
+            follows && next.start - start <= paid_bytes(&(start..last.end)) && next.end - start <= READ_BYTES
         };
         let (run, rest) = blocks.split_at(1 + blocks.windows(2).take_while(|pair| joins(pair)).count());
         runs.push(run);
         blocks = rest;
     }
     runs
+}
+
+/// Those of the `others` that can be read with the `wanted` for no further op, taken in their order. Each extent is one
+/// stored block.
+pub fn within_same_ops(wanted: &[Extent], others: impl Iterator<Item = Extent>) -> Vec<Extent> {
+    let span = |extent: &Extent| extent.content.slot().map_or(span_at_home(extent.range.start), span_in_segment);
+    let mut spans: Vec<Span> = wanted.iter().map(span).collect();
+    spans.sort_by_key(|(file, bytes)| (*file, bytes.start));
+    let whole = |run: &[Span]| (run[0].0, run[0].1.start..run[run.len() - 1].1.end);
+    let mut reads: Vec<Span> = coalesce(&spans, Span::clone).into_iter().map(whole).collect();
+    let fits = |other: &Extent| {
+        let (its_file, its) = span(other);
+        reads.iter_mut().filter(|(file, _)| *file == its_file).any(|(_, bytes)| {
+            let longer = bytes.start.min(its.start)..bytes.end.max(its.end);
+            (paid_bytes(&longer) == paid_bytes(bytes)).then(|| *bytes = longer).is_some()
+        })
+    };
+    others.filter(fits).collect()
 }
 
 async fn read_run(files: Files<'_, impl Io>, run: &[Stored]) -> Vec<Result<Block>> {
@@ -112,11 +164,15 @@ async fn read_home(files: Files<'_, impl Io>, volume: &Volume, run: &[AtHome]) -
 }
 
 async fn read_home_once(files: Files<'_, impl Io>, volume: &Volume, run: &[AtHome]) -> Result<Vec<Result<Block>>> {
-    let range = run[0].address..run[0].address + run.len() as u64;
-    let mut blocks = files.io.home(volume, HomeOp::Read(range), files.purpose).await?.into_iter();
+    let range = run[0].address..run[run.len() - 1].address + 1;
+    let blocks = files.io.home(volume, HomeOp::Read(range), files.purpose).await?;
     let check = |wanted: &AtHome| {
         let is_right = |block: &Block| wanted.fingerprint.is_none_or(|fingerprint| fingerprint == block.fingerprint());
-        blocks.next().filter(is_right).ok_or(Error::HomeDiffers(wanted.address))
+        blocks
+            .get((wanted.address - run[0].address) as usize)
+            .cloned()
+            .filter(is_right)
+            .ok_or(Error::HomeDiffers(wanted.address))
     };
     Ok(run.iter().map(check).collect())
 }

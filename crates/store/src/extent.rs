@@ -54,6 +54,10 @@ impl Content {
         Content::Block { fingerprint, place: Place(None) }
     }
 
+    pub fn fingerprint(&self) -> Option<Fingerprint> {
+        if let Content::Block { fingerprint, .. } = self { Some(*fingerprint) } else { None }
+    }
+
     pub(crate) fn is_at_home(&self) -> bool {
         matches!(self, Content::Block { place: Place(None), .. })
     }

@@ -1,6 +1,6 @@
 //! What the store needs from its caller.
 
-use blockpool_block::{ArrayError, Block, BlockAddr, BlockRange, FolderOp, FolderResult, Volume};
+use blockpool_block::{ArrayError, Block, BlockAddr, BlockRange, Fingerprint, FolderOp, FolderResult, Volume};
 
 /// Why an operation is made, so that the caller can pace it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,6 +41,11 @@ pub trait Io {
     /// How many blocks a job may hold until it asks again or ends: from one to `wanted`.
     fn job_blocks(&self, wanted: usize) -> usize {
         wanted
+    }
+
+    /// The block, if the caller has it in memory.
+    fn cached(&self, _fingerprint: &Fingerprint) -> Option<Block> {
+        None
     }
 
     /// Whether a guest has lately read any of these blocks of an adopted volume, before they had fingerprints.

@@ -53,6 +53,7 @@ mod upkeep;
 mod view;
 mod writer;
 
+pub use blocks::within_same_ops;
 pub use changes::changes;
 pub use check::{Report, check, is_tail_sound};
 pub use codec::Codec;

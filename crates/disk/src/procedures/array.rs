@@ -6,8 +6,8 @@ use crate::runtime::io::Backoff;
 use crate::runtime::signal::Finally;
 use crate::state::disk::Disk;
 use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockRange, FolderError, FolderOp, FolderReply,
-    FolderResult, Payload, SessionId, Time, Volume,
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockRange, Fingerprint, FolderError, FolderOp,
+    FolderReply, FolderResult, Payload, SessionId, Time, Volume,
 };
 use blockpool_store::{HomeOp, Position, Purpose, View};
 use futures::channel::oneshot;
@@ -163,6 +163,10 @@ impl blockpool_store::Io for Array<'_> {
 
     fn job_blocks(&self, wanted: usize) -> usize {
         self.grant.replace(wanted)
+    }
+
+    fn cached(&self, fingerprint: &Fingerprint) -> Option<Block> {
+        self.disk.memory.store.peek(fingerprint)
     }
 
     fn has_read_adopted(&self, range: &BlockRange) -> bool {

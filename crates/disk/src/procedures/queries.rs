@@ -162,11 +162,10 @@ pub(crate) async fn read_as_owner(disk: &Disk, epoch: Epoch, range: BlockRange) 
     loop {
         let begin = |state: &mut State| Some((view_of(state, epoch)?, state.serving()?.log.read(range.clone())));
         let (view, in_log) = disk.until(begin).await;
-        let stay = disk.state().stay;
         disk.io.stats().blocks_from_log += in_log.iter().flatten().count() as u64;
         let mut gathering = Gathering::new(range.start, in_log);
         gather(disk, &view, &mut gathering).await;
-        if gathering.is_whole() && !gathering.is_unchecked() {
+        if gathering.is_whole() && gathering.unchecked.is_empty() {
             return gathering.finish();
         }
         confirm_ownership(disk, epoch).await;
@@ -177,7 +176,7 @@ pub(crate) async fn read_as_owner(disk: &Disk, epoch: Epoch, range: BlockRange) 
         let locate = async |view: &View| view.locate(&Array::of(disk), range.clone(), Purpose::GuestRead).await;
         if newest.position() == view.position() || gathering.is_whole() && locate(&newest).await == locate(&view).await
         {
-            gathering.vouch_for_unchecked(disk, stay);
+            gathering.unchecked.remember(disk, &newest);
             return gathering.finish();
         }
     }

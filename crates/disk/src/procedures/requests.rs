@@ -1,6 +1,7 @@
 //! Takes a client's requests (A3 to A5), and answers them.
 
 use super::queries::{query, read};
+use super::read_ahead;
 use super::stored::Gathering;
 use super::{snapshots, writes};
 use crate::interface::client::{ConnectionId, Export, Reply, Request, RequestId, blocks_of};
@@ -40,7 +41,7 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, Export { head, token, snaps
         let access = token.map_or(Access::ReadOnly, |token| Access::Token(token, standing));
         let snapshot = snapshot.map(|position| SnapshotReader { position, views: Default::default() }.into());
         let (writes, tasks) = Default::default();
-        state.connections.insert(id, Connection { access, writes, tasks, snapshot });
+        state.connections.insert(id, Connection { access, writes, written_to: 0, tasks, snapshot });
     });
 }
 
@@ -110,7 +111,8 @@ pub(crate) fn handle(disk: &Disk, id: RequestId, request: Request) -> Option<Ima
         answer_if_unchanged(disk, state, id, &write);
         disk.notify();
     }
-    state.connections.get_mut(&id.connection)?.writes.push_back(write);
+    let is_committing = state.owner.as_ref().is_some_and(|owner| !owner.stream.is_idle());
+    state.connections.get_mut(&id.connection)?.queue(write, is_committing);
     disk.touch(disk.id());
     None
 }
@@ -144,6 +146,9 @@ fn answer(disk: &Disk, state: &mut State, id: RequestId, durable: Query, is_dema
 
 /// With a lease, what is in memory is answered at once.
 fn begin_read(disk: &Disk, state: &mut State, id: RequestId, range: BlockRange) -> Option<ImageRead> {
+    if let Some(owner) = &mut state.owner {
+        read_ahead::note_need(disk, owner, &range);
+    }
     if let Some(owner) = state.serving().filter(|owner| state.has_lease(disk, owner.head.epoch))
         && let Some(view) = owner.view().filter(|view| range.end <= view.description().blocks())
     {

@@ -1,6 +1,7 @@
 //! Reads the blocks that a log lacks: from memory, the pool, the array or the image (D1).
 
 use super::array::Array;
+use super::loading::{Loading, Reason, Unchecked, own_blocks};
 use crate::interface::output::Output;
 use crate::state::adopted::Stay;
 use crate::state::disk::Disk;
@@ -12,14 +13,13 @@ use futures::future::{join, join_all};
 pub(crate) struct Gathering {
     start: BlockAddr,
     blocks: Vec<Option<Block>>,
-    /// These were read from an adopted volume, and have no fingerprints to show that they are still the view's.
-    unchecked: Vec<BlockRange>,
+    pub unchecked: Unchecked,
 }
 
 impl Gathering {
     /// `blocks` are those that the log has.
     pub fn new(start: BlockAddr, blocks: Vec<Option<Block>>) -> Gathering {
-        Gathering { start, blocks, unchecked: Vec::new() }
+        Gathering { start, blocks, unchecked: Unchecked::default() }
     }
 
     pub fn range(&self) -> BlockRange {
@@ -34,20 +34,6 @@ impl Gathering {
         self.blocks.iter().all(Option::is_none)
     }
 
-    pub fn is_unchecked(&self) -> bool {
-        !self.unchecked.is_empty()
-    }
-
-    /// Lets the cache serve the unchecked blocks. Call it only once write-back is known to have left them alone.
-    pub fn vouch_for_unchecked(&self, disk: &Disk, stay: Stay) {
-        let adopted = &mut *disk.adopted.borrow_mut();
-        for addr in self.unchecked.iter().cloned().flatten() {
-            if let Some(block) = &self.blocks[(addr - self.start) as usize] {
-                adopted.insert(stay, addr, block.fingerprint());
-            }
-        }
-    }
-
     pub fn finish(self) -> Option<Vec<Block>> {
         if planted!(FailedBlockIsZeros) {
             return Some(self.blocks.into_iter().map(|block| block.unwrap_or(Block::ZERO)).collect());
@@ -57,12 +43,6 @@ impl Gathering {
 
     fn lacks_any(&self, range: &BlockRange) -> bool {
         range.clone().any(|addr| self.blocks[(addr - self.start) as usize].is_none())
-    }
-
-    /// The runs of the range that are still lacking.
-    fn gaps_in(&self, range: &BlockRange) -> Vec<BlockRange> {
-        let lacking = Vec::from_iter(range.clone().filter(|addr| self.lacks_any(&(*addr..addr + 1))));
-        lacking.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[0] + run.len() as u64).collect()
     }
 
     fn fill(&mut self, found: impl IntoIterator<Item = (BlockAddr, Option<Block>)>) {
@@ -101,17 +81,25 @@ impl Gathering {
         let stay = disk.state().stay;
         let needed = self.fill_from_memory(disk, stay, view, extents).into_iter();
         let (unwritten, own): (Vec<_>, Vec<_>) = needed.partition(|extent| extent.content == Content::Unwritten);
-        for extent in own.iter().filter(|extent| extent.content == Content::Adopted) {
-            self.unchecked.extend(self.gaps_in(&extent.range));
-        }
+        let own = Loading::new(disk, view, own_blocks(own).filter(|it| self.lacks_any(&it.range)).collect());
         let images = view.description().origin.iter().flat_map(|image| unwritten.iter().map(move |it| (image, it)));
         let from_image = join_all(images.map(|(image, Extent { range, .. })| async move {
             let read = |tag| Output::ReadImage { tag, disk: disk.id(), image: image.clone(), range: range.clone() };
             range.clone().zip(disk.io.pool(read).await)
         }));
-        let (from_image, own) = join(from_image, read_own(disk, view, own)).await;
-        self.fill(from_image.into_iter().flatten().chain(own));
+        let (from_image, own) = join(from_image, own.run(Reason::GuestWaits)).await;
+        self.fill(from_image.into_iter().flatten());
+        self.fill(own.blocks.into_iter().map(|(addr, block)| (addr, Some(block))));
+        self.unchecked.extend(own.unchecked);
     }
+}
+
+/// Whether the owner knows the block's content without asking the pool or the array.
+pub(crate) fn is_at_hand(disk: &Disk, addr: BlockAddr) -> bool {
+    let (state, mut gathering) = (disk.state(), Gathering::new(addr, vec![None]));
+    let Some(view) = state.serving().and_then(|owner| owner.view()) else { return false };
+    let extents = view.locate_cached(gathering.range());
+    extents.is_some_and(|extents| gathering.fill_from_memory(disk, state.stay, view, extents).is_empty())
 }
 
 /// Completes the log's survey of the range from the map and the image. What can't be read now counts as data.
@@ -147,30 +135,4 @@ fn zeros_in(range: &BlockRange, content: &Content, image_end: BlockAddr) -> Bloc
 
 fn blocks_of_image(image: &Image) -> u64 {
     image.volume.size_bytes.div_ceil(BLOCK_BYTES as u64)
-}
-
-async fn read_own(disk: &Disk, view: &View, mut extents: Vec<Extent>) -> Vec<(BlockAddr, Option<Block>)> {
-    let (addrs, fingerprints): (Vec<_>, Vec<_>) = extents
-        .iter()
-        .filter_map(|it| {
-            if let Content::Block { fingerprint, .. } = it.content { Some((it.range.start, fingerprint)) } else { None }
-        })
-        .unzip();
-    let mut found = Vec::new();
-    if !fingerprints.is_empty() {
-        let fetched = disk.io.pool(|tag| Output::Fetch { tag, fingerprints: fingerprints.clone() }).await;
-        let is_right = |block: &Block, fingerprint| block.fingerprint() == fingerprint;
-        let checked =
-            fetched.into_iter().zip(fingerprints).map(|(block, wanted)| block.filter(|it| is_right(it, wanted)));
-        found.extend(addrs.into_iter().zip(checked).filter(|(_, block)| block.is_some()));
-        extents.retain(|extent| found.binary_search_by_key(&extent.range.start, |(addr, _)| *addr).is_err());
-    }
-    let read = view.read(&Array::of(disk), &extents, Purpose::GuestRead).await;
-    let blocks: Vec<Block> = read.iter().filter_map(|(_, block)| block.clone().ok()).collect();
-    if !blocks.is_empty() {
-        disk.io.stats().blocks_from_array += blocks.len() as u64;
-        disk.io.output(Output::Keep(blocks));
-    }
-    found.extend(read.into_iter().map(|(addr, block)| (addr, block.ok())));
-    found
 }

@@ -1,6 +1,8 @@
 //! Numbers the writes that wait at a disk's connections (A4), as far as there is room.
 
 use super::queries::read_as_owner;
+use super::read_ahead;
+use super::stored::is_at_hand;
 use crate::interface::client::{ConnectionId, Reply, RequestId};
 use crate::interface::status::Throttled;
 use crate::state::connection::Connection;
@@ -11,9 +13,12 @@ use crate::state::owner::{Base, Owner};
 use crate::state::stream::Pending;
 use blockpool_block::{Block, BlockAddr, Standing};
 use blockpool_store::Epoch;
+use std::time::Duration;
 
 /// The old content of partial blocks is fetched for this many waiting writes of a connection at once.
 const LOOK_AHEAD: usize = 64;
+/// A write that the next will probably complete sends for its last block only after this long.
+const WAIT_FOR_SEQUEL: Duration = Duration::from_millis(2);
 
 pub(crate) fn number(disk: &Disk, state: &mut State) {
     if state.serving().is_none() {
@@ -106,32 +111,36 @@ fn hurry(disk: &Disk, owner: &mut Owner) {
 /// Takes a piece from the front of the connection's writes. It ends at a partial block whose old content is lacking.
 fn gather(disk: &Disk, owner: &mut Owner, id: ConnectionId, connection: &mut Connection) -> Pending {
     let mut pending = Pending { piece: Piece::new(&disk.memory.own, false), parts: Vec::new() };
-    while let Some(write) =
-        connection.writes.front_mut().filter(|_| pending.piece.entries().len() < disk.memory.piece_writes)
-    {
-        let base = match write.needs_base().map(|addr| (addr, numbered(owner, &pending.piece, addr))) {
-            None => None,
-            Some((_, Some(block))) => Some(block),
-            Some((addr, None)) => match owner.bases.get(&addr) {
-                Some(Base::Loaded(block)) => Some(block.clone()),
-                // No other write could mend the last block of a disk that ends inside it (D1).
-                Some(Base::Unreadable)
-                    if owner.view().is_some_and(|view| write.covers_last(addr, view.description().size_bytes)) =>
-                {
-                    Some(Block::ZERO)
-                }
-                Some(Base::Unreadable) => {
-                    disk.io.reply(RequestId { connection: id, cookie: write.cookie }, Reply::Failed);
-                    owner.bases.remove(&addr);
-                    connection.writes.pop_front();
-                    continue;
-                }
-                Some(Base::Loading { .. }) | None => {
-                    load_bases(disk, owner, &pending.piece, connection);
-                    break;
-                }
-            },
-        };
+    while !connection.writes.is_empty() && pending.piece.entries().len() < disk.memory.piece_writes {
+        let first_half = end_at_shared_block(connection).map(|(cookie, block)| {
+            add_part(&mut pending, id, Some(cookie));
+            block
+        });
+        let write = &mut connection.writes[0];
+        let base =
+            match write.needs_base().map(|addr| (addr, first_half.or_else(|| numbered(owner, &pending.piece, addr)))) {
+                None => None,
+                Some((_, Some(block))) => Some(block),
+                Some((addr, None)) => match owner.bases.get(&addr) {
+                    Some(Base::Loaded(block)) => Some(block.clone()),
+                    // No other write could mend the last block of a disk that ends inside it (D1).
+                    Some(Base::Unreadable)
+                        if owner.view().is_some_and(|view| write.covers_last(addr, view.description().size_bytes)) =>
+                    {
+                        Some(Block::ZERO)
+                    }
+                    Some(Base::Unreadable) => {
+                        disk.io.reply(RequestId { connection: id, cookie: write.cookie }, Reply::Failed);
+                        owner.bases.remove(&addr);
+                        connection.writes.pop_front();
+                        continue;
+                    }
+                    Some(Base::Loading { .. }) | None => {
+                        load_bases(disk, owner, &pending.piece, connection);
+                        break;
+                    }
+                },
+            };
         let (range, block) = write.take_next(base.as_ref());
         if !owner.bases.is_empty() {
             owner.bases.extract_if(range.clone(), |_, _| true).for_each(drop);
@@ -145,11 +154,23 @@ fn gather(disk: &Disk, owner: &mut Owner, id: ConnectionId, connection: &mut Con
                 .for_each(|peer| _ = disk.link(*peer).has_seen(disk.io.now(), block.fingerprint()));
         }
         pending.piece.push(range, disk.memory.store.pin(block));
-        pending.parts.pop_if(|(_, cookie)| cookie.is_none());
-        pending.parts.push((id, write.is_numbered().then_some(write.cookie)));
+        add_part(&mut pending, id, write.is_numbered().then_some(write.cookie));
         connection.writes.pop_front_if(|write| write.is_numbered());
     }
     pending
+}
+
+fn add_part(pending: &mut Pending, id: ConnectionId, completed: Option<u64>) {
+    pending.parts.pop_if(|(_, cookie)| cookie.is_none());
+    pending.parts.push((id, completed));
+}
+
+/// Removes the first write if all that is left of it is a block that the next one completes. Gives its cookie, and that
+/// block with zeros in the next one's place. So the next one must take it as its base at once.
+fn end_at_shared_block(connection: &mut Connection) -> Option<(u64, Block)> {
+    let addr = connection.shared_block(0)?;
+    let mut write = connection.writes.pop_front_if(|write| write.needs_base() == Some(addr))?;
+    Some((write.cookie, write.take_next(Some(&Block::ZERO)).1))
 }
 
 /// A partial write merges with the newest version, committed or not (S1).
@@ -163,15 +184,26 @@ fn numbered(owner: &Owner, piece: &Piece, addr: BlockAddr) -> Option<Block> {
 
 /// Numbering a block removes its base, and so ends a load that would be out of date.
 fn load_bases(disk: &Disk, owner: &mut Owner, piece: &Piece, connection: &Connection) {
-    for addr in connection.writes.iter().take(LOOK_AHEAD).flat_map(|write| write.partial_blocks()) {
-        if !owner.bases.contains_key(&addr) && numbered(owner, piece, addr).is_none() {
-            let task = disk.io.spawn(load_base(disk.clone(), owner.head.epoch, addr));
-            owner.bases.insert(addr, Base::Loading { _task: task });
+    for (place, write) in connection.writes.iter().enumerate().take(LOOK_AHEAD) {
+        let shared = [place.checked_sub(1), Some(place)].map(|place| connection.shared_block(place?));
+        for addr in write.partial_blocks().filter(|addr| !shared.contains(&Some(*addr))) {
+            if !owner.bases.contains_key(&addr) && numbered(owner, piece, addr).is_none() {
+                let may_be_shared = write.expects_sequel && addr + 1 == write.blocks().end;
+                let delay = if may_be_shared { WAIT_FOR_SEQUEL } else { Duration::ZERO };
+                let task = disk.io.spawn(load_base(disk.clone(), owner.head.epoch, addr, delay));
+                owner.bases.insert(addr, Base::Loading { _task: task });
+            }
         }
     }
 }
 
-async fn load_base(disk: Disk, epoch: Epoch, addr: BlockAddr) {
+async fn load_base(disk: Disk, epoch: Epoch, addr: BlockAddr, delay: Duration) {
+    if !delay.is_zero() && !is_at_hand(&disk, addr) {
+        disk.io.sleep(delay).await;
+    }
+    if let Some(owner) = disk.state().owner_of(epoch) {
+        read_ahead::note_need(&disk, owner, &(addr..addr + 1));
+    }
     let block = read_as_owner(&disk, epoch, addr..addr + 1).await.and_then(|mut blocks| blocks.pop());
     if let Some(owner) = disk.state().owner_of(epoch) {
         owner.bases.insert(addr, block.map_or(Base::Unreadable, Base::Loaded));

@@ -11,11 +11,15 @@ use std::ops::Range;
 use std::rc::Rc;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
+/// Shorter writes are more often a journal's, whose guest waits for each.
+const SHORTEST_COPY_BYTES: u64 = 32 << 10;
 
 pub(crate) struct Connection {
     pub access: Access,
     /// In order of arrival (A4).
     pub writes: VecDeque<Write>,
+    /// The offset at which its last write ended.
+    pub written_to: u64,
     /// Its reads and flushes that wait. They end with it.
     pub tasks: Map<u64, Task>,
     pub snapshot: Option<Rc<SnapshotReader>>,
@@ -42,12 +46,30 @@ impl Connection {
     pub fn is(&self, standing: Standing) -> bool {
         matches!(self.access, Access::Token(_, its) if its == standing)
     }
+
+    /// `is_committing` if some write to the disk has been numbered, and not yet answered.
+    pub fn queue(&mut self, mut write: Write, is_committing: bool) {
+        let goes_on = std::mem::replace(&mut self.written_to, write.bytes.end) == write.bytes.start;
+        let is_long = write.bytes.end - write.bytes.start >= SHORTEST_COPY_BYTES;
+        write.expects_sequel = goes_on && is_long && (is_committing || !self.writes.is_empty());
+        self.writes.push_back(write);
+    }
+
+    /// The block that the write at this place and the next one cover together, so that neither needs its old content.
+    pub fn shared_block(&self, place: usize) -> Option<BlockAddr> {
+        let (one, next) = (&self.writes.get(place)?.bytes, &self.writes.get(place + 1)?.bytes);
+        let addr = one.end / BLOCK;
+        let meet_inside = one.end == next.start && !one.end.is_multiple_of(BLOCK);
+        (meet_inside && one.start <= addr * BLOCK && (addr + 1) * BLOCK <= next.end).then_some(addr)
+    }
 }
 
 pub(crate) struct Write {
     pub cookie: u64,
     pub serial: u64,
     pub arrived: Time,
+    /// It goes on from a write that had no answer yet, so the next will probably come before its own answer.
+    pub expects_sequel: bool,
     bytes: Range<u64>,
     data: Data,
     /// The blocks that have yet to be numbered.
@@ -69,7 +91,15 @@ impl Write {
             Data::Bytes(bytes) => bytes.len() as u64,
             Data::Zeros(length) => u64::from(*length),
         };
-        Write { cookie, serial, arrived, bytes: offset..offset + length, data, rest: blocks_of(offset, length) }
+        Write {
+            cookie,
+            serial,
+            arrived,
+            expects_sequel: false,
+            bytes: offset..offset + length,
+            data,
+            rest: blocks_of(offset, length),
+        }
     }
 
     pub fn blocks(&self) -> BlockRange {

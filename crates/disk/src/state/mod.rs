@@ -5,6 +5,7 @@ pub(crate) mod connection;
 pub(crate) mod disk;
 pub(crate) mod lease;
 pub(crate) mod link;
+pub(crate) mod loads;
 pub(crate) mod log;
 pub(crate) mod marks;
 pub(crate) mod mirror;

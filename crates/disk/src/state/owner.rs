@@ -9,6 +9,7 @@ use crate::interface::client::{ConnectionId, RequestId};
 use crate::interface::head::Head;
 use crate::interface::status::Throttled;
 use crate::policy::admission::Allowance;
+use crate::policy::forecast::Forecast;
 use crate::runtime::io::Task;
 use blockpool_block::{Block, BlockAddr, Time};
 use blockpool_store::{Change, Position, Prepared, View};
@@ -37,6 +38,9 @@ pub(crate) struct Owner {
     pub swept: Option<Position>,
     /// The content of blocks that the log lacks and that writes cover in part.
     pub bases: BTreeMap<BlockAddr, Base>,
+    pub forecast: Forecast,
+    /// Newest first.
+    pub reads_ahead: VecDeque<Task>,
     pub allowance: Allowance,
     pub throttled: Option<Throttled>,
     /// Empty until its rename has landed.
@@ -91,6 +95,8 @@ impl Owner {
             upkeep: Upkeep::Idle(None),
             swept: None,
             bases: BTreeMap::new(),
+            forecast: Forecast::default(),
+            reads_ahead: VecDeque::new(),
             allowance: Allowance::default(),
             throttled: None,
             tasks: Vec::new(),

@@ -3,6 +3,7 @@
 use super::adopted::AdoptedBlocks;
 use super::lease::Accounts;
 use super::link::Link;
+use super::loads::Loads;
 use crate::interface::config::Config;
 use crate::policy::admission::Admission;
 use crate::policy::memory::Memory;
@@ -23,6 +24,7 @@ pub(crate) struct Shared {
     pub memory: Memory,
     pub pages: PageCache,
     pub adopted: RefCell<AdoptedBlocks>,
+    pub loads: RefCell<Loads>,
     pub admission: RefCell<Admission>,
     pub pacer: RefCell<Pacer>,
     pub peers: RefCell<Peers>,
@@ -88,6 +90,7 @@ impl Shared {
             pages: PageCache::new(memory.map_bytes),
             adopted: AdoptedBlocks::new(memory.store.capacity_bytes() / BLOCK_BYTES).into(),
             memory,
+            loads: RefCell::default(),
             admission: RefCell::default(),
             pacer: Pacer::new(IdleLatency::new(now, config.time_of_day), config.log_interval).into(),
             peers: Peers::new(config.me, config.replicas).into(),

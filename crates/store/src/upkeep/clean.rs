@@ -148,7 +148,7 @@ async fn evacuate<I: Io>(output: &Output<'_, I>, view: &View, map: &Map, victims
         }
         let group: Vec<Extent> = moving.drain(..at_once.min(moving.len())).collect();
         let mut copies = Vec::with_capacity(group.len());
-        for (extent, (_, block)) in group.iter().zip(blocks::read(output.files, None, &group).await) {
+        for (extent, (_, block)) in group.iter().zip(blocks::read_to_copy(output.files, None, &group).await) {
             match (block, extent.content.slot()) {
                 (Ok(block), _) => copies.push((extent.range.clone(), block)),
                 (Err(_), Some(slot)) if !planted!(DamagedSegmentDropped) => _ = dropped.remove(&slot.file),

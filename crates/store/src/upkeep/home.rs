@@ -199,7 +199,7 @@ impl<I: Io> Round<'_, I> {
     /// Gives the extents as they will be once the volume is flushed.
     async fn write(&mut self, group: &[Extent]) -> Result<Vec<Extent>> {
         let stored: Vec<Extent> = group.iter().filter(|extent| extent.content.slot().is_some()).cloned().collect();
-        let mut read = blocks::read(self.files, None, &stored).await.into_iter();
+        let mut read = blocks::read_to_copy(self.files, None, &stored).await.into_iter();
         let before = self.samples.last().cloned();
         let (mut after, mut ops, mut last) = (group.to_vec(), Vec::new(), None);
         for extent in &mut after {
