@@ -125,6 +125,12 @@ impl Store {
         Pinned { block: table.block(slot).clone(), slot, store: self.clone() }
     }
 
+    /// Whether the block is here, and a disk other than this one has read it. One in 31 goes unnoticed.
+    pub fn has_other_reader(&self, fingerprint: &Fingerprint, reader: u64) -> bool {
+        let table = self.0.borrow();
+        table.find(fingerprint).is_some_and(|slot| table.has_other_reader(slot, reader))
+    }
+
     pub fn is_pinned(&self, fingerprint: &Fingerprint) -> bool {
         self.0.borrow().is_pinned(fingerprint)
     }

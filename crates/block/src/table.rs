@@ -47,6 +47,10 @@ pub(crate) struct Table {
     queues: [Eviction; 2],
 }
 
+fn reader_bit(reader: u64) -> u32 {
+    1 << (reader as u32 % 31)
+}
+
 impl Table {
     pub fn new(capacity_bytes: usize) -> Table {
         let slots = (capacity_bytes / STORED_BLOCK_BYTES).min(MAX_RESERVED_SLOTS) + 1;
@@ -122,7 +126,11 @@ impl Table {
     }
 
     pub fn count_reader(&mut self, slot: Slot, reader: u64) {
-        self.change_sharing(slot, |entry| entry.readers |= 1 << (reader as u32 % 31));
+        self.change_sharing(slot, |entry| entry.readers |= reader_bit(reader));
+    }
+
+    pub fn has_other_reader(&self, slot: Slot, reader: u64) -> bool {
+        self.entries[slot as usize].readers & !reader_bit(reader) != 0
     }
 
     pub fn dedup_ratio(&self) -> f64 {

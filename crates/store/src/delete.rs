@@ -2,7 +2,7 @@
 
 use crate::batch;
 use crate::error::Result;
-use crate::file::File;
+use crate::file::{File, Kind};
 use crate::files::{Files, side_by_side};
 use crate::io::{Io, Purpose};
 use crate::position::{Epoch, Position};
@@ -39,6 +39,8 @@ pub async fn delete_unneeded(io: &impl Io, epoch: Epoch, counted: &View) -> Resu
     let record = |file: &File| if let File::Record(position) = file { Some(*position) } else { None };
     let newest_record = listed.iter().filter_map(record).filter(|record| record.epoch == epoch).max();
     let may_go = |file: &&File| match **file {
+        // A reset must leave no copies of what it has discarded.
+        File::Numbered(file) if file.kind == Kind::Pack => counted.0.checkpoint.layers.is_empty(),
         File::Numbered(file) if file.epoch == epoch => file.number < settled_below,
         File::Header(position) if position.epoch == epoch => position < counted.position(),
         File::Record(position) if position.epoch == epoch => Some(position) < newest_record,

@@ -2,6 +2,7 @@
 
 use crate::codec::Encoding;
 use crate::file::FileId;
+use crate::position::Epoch;
 use blockpool_block::{BlockAddr, BlockRange, Fingerprint};
 use std::ops::Range;
 
@@ -56,6 +57,11 @@ impl Content {
 
     pub fn fingerprint(&self) -> Option<Fingerprint> {
         if let Content::Block { fingerprint, .. } = self { Some(*fingerprint) } else { None }
+    }
+
+    /// Whether it is a stored block that this epoch or a later one is not known to have written.
+    pub fn may_be_from_before(&self, epoch: Epoch) -> bool {
+        matches!(self, Content::Block { place, .. } if place.0.is_none_or(|slot| slot.file.epoch < epoch))
     }
 
     pub(crate) fn is_at_home(&self) -> bool {

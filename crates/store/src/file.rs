@@ -14,10 +14,12 @@ pub(crate) enum Kind {
     Map,
     /// The same bytes again (D3).
     MapCopy,
+    /// Copies of the blocks of a boot. Nothing names it, and it has numbers of its own.
+    Pack,
 }
 
-const SUFFIXES: [(Kind, &str); 4] =
-    [(Kind::Log, "log"), (Kind::Data, "data"), (Kind::Map, "map"), (Kind::MapCopy, "map2")];
+const SUFFIXES: [(Kind, &str); 5] =
+    [(Kind::Log, "log"), (Kind::Data, "data"), (Kind::Map, "map"), (Kind::MapCopy, "map2"), (Kind::Pack, "pack")];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct FileId {

@@ -40,6 +40,7 @@ mod log;
 mod map;
 mod named;
 mod output;
+mod pack;
 #[cfg(debug_assertions)]
 pub mod planted;
 mod position;
@@ -66,6 +67,7 @@ pub use export::{Export, Piece};
 pub use extent::{Content, Extent, Place};
 pub use io::{HomeOp, Io, Purpose};
 pub use map::PageCache;
+pub use pack::{Pack, PackWriter};
 pub use position::{Epoch, Position};
 pub use rescue::rescue;
 pub use salvage::Salvage;

@@ -56,7 +56,8 @@ fn as_owner(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Aim)> {
     let (peers, present) = (disk.peers.borrow(), owner.head.peers());
     let has_failing_peer = present.iter().any(|peer| peers.is_failing(*peer));
     // Without that peer no mark counts, so the disk can't settle.
-    let mut is_done = logging::is_settled(disk, state, owner) || has_failing_peer && owner.is_logged();
+    let mut is_done =
+        logging::is_settled(disk, state, owner) && !state.boot.may_save_pack() || has_failing_peer && owner.is_logged();
     if planted!(NeverCloses) {
         is_done = false;
     }

@@ -1,6 +1,7 @@
 //! Brings a disk's own blocks to this host: from the pool, or else from the array (D1).
 
 use super::array::Array;
+use super::boots;
 use crate::interface::output::Output;
 use crate::policy::forecast::{Forecast, OP_BLOCKS};
 use crate::runtime::signal::Finally;
@@ -76,6 +77,10 @@ impl<'a> Loading<'a> {
         }
         self.forecast(|forecast| forecast.note_miss(self.disk.io.now()));
         self.take_from_pool().await;
+        if self.lacking.is_empty() {
+            return self.loaded;
+        }
+        boots::load_from_pack(self.disk, self.lacking.iter().filter_map(|it| it.content.fingerprint())).await;
         self.take_from_memory();
         self.take_from_array(reason).await;
         self.loaded

@@ -9,6 +9,7 @@ use crate::interface::command::Trouble;
 use crate::interface::output::Output;
 use crate::runtime::io::Backoff;
 use crate::runtime::signal::race;
+use crate::state::boot::Boot;
 use crate::state::disk::{Disk, State};
 use crate::state::log::{self, to_store};
 use crate::state::marks::{Mark, Marks, needs_write_back};
@@ -235,6 +236,9 @@ impl Logger<'_> {
             return Some(());
         }
         let replaces = replaces_content(&alteration.change);
+        if replaces {
+            self.disk.state().boot = Boot::None;
+        }
         if planted!(ResetForgetsEarly) && replaces {
             self.owner(|owner| owner.log.forget(alteration.after));
         }

@@ -3,6 +3,7 @@
 pub(crate) mod array;
 pub(crate) mod ask;
 pub(crate) mod bookkeeping;
+mod boots;
 pub(crate) mod commands;
 pub(crate) mod detour;
 pub(crate) mod duty;

@@ -1,5 +1,6 @@
 //! Takes a client's requests (A3 to A5), and answers them.
 
+use super::boots;
 use super::queries::{query, read};
 use super::read_ahead;
 use super::stored::Gathering;
@@ -8,6 +9,7 @@ use crate::interface::client::{ConnectionId, Export, Reply, Request, RequestId, 
 use crate::interface::head::Switches;
 use crate::interface::message::{Finding, MESSAGE_BLOCKS, Query};
 use crate::runtime::signal::race;
+use crate::state::boot::Boot;
 use crate::state::connection::{Access, Connection, Data, SnapshotReader, Write};
 use crate::state::disk::{Disk, State};
 use blockpool_block::{BlockRange, Image, Standing};
@@ -23,6 +25,7 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, Export { head, token, snaps
     disk.learn(&head);
     disk.change(|state| {
         let attachments = state.head().expect("a head has just been learnt").attachments;
+        let had_writer = state.has_writer();
         let named = attachments.iter().find(|attachment| Some(attachment.token) == token);
         let mut attachment = named.filter(|attachment| attachment.host == disk.io.me.host);
         if planted!(AnyHost) {
@@ -38,6 +41,9 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, Export { head, token, snaps
             older.collect::<Vec<_>>().into_iter().for_each(|older| state.close(disk, older));
         }
         let standing = attachment.map_or(Standing::Revoked, |attachment| attachments.standing(attachment.token));
+        if standing == Standing::Current && !had_writer {
+            state.boot = Boot::Begun { at: disk.io.now(), epoch: head.epoch };
+        }
         let access = token.map_or(Access::ReadOnly, |token| Access::Token(token, standing));
         let snapshot = snapshot.map(|position| SnapshotReader { position, views: Default::default() }.into());
         let (writes, tasks) = Default::default();
@@ -149,14 +155,15 @@ fn begin_read(disk: &Disk, state: &mut State, id: RequestId, range: BlockRange) 
     if let Some(owner) = &mut state.owner {
         read_ahead::note_need(disk, owner, &range);
     }
-    if let Some(owner) = state.serving().filter(|owner| state.has_lease(disk, owner.head.epoch))
+    if let Some(owner) = state.owner.as_ref().filter(|owner| state.has_lease(disk, owner.head.epoch))
         && let Some(view) = owner.view().filter(|view| range.end <= view.description().blocks())
     {
         let in_log = owner.log.read(range.clone());
         let from_log = in_log.iter().flatten().count() as u64;
         let mut gathering = Gathering::new(range.start, in_log);
         if !gathering.is_whole()
-            && let Some(extents) = view.locate_cached(range.clone())
+            && let Some(extents) =
+                view.locate_cached(range.clone()).inspect(|it| boots::note_read(disk, &mut state.boot, it))
             && let [Extent { range: lacking, content: Content::Unwritten }] =
                 &gathering.fill_from_memory(disk, state.stay, view, extents)[..]
             && gathering.is_empty()

@@ -1,6 +1,7 @@
 //! Reads the blocks that a log lacks: from memory, the pool, the array or the image (D1).
 
 use super::array::Array;
+use super::boots;
 use super::loading::{Loading, Reason, Unchecked, own_blocks};
 use crate::interface::output::Output;
 use crate::state::adopted::Stay;
@@ -78,6 +79,7 @@ impl Gathering {
             return;
         }
         let extents = view.locate(&Array::of(disk), self.range(), Purpose::GuestRead).await;
+        boots::note_read(disk, &mut disk.state().boot, &extents);
         let stay = disk.state().stay;
         let needed = self.fill_from_memory(disk, stay, view, extents).into_iter();
         let (unwritten, own): (Vec<_>, Vec<_>) = needed.partition(|extent| extent.content == Content::Unwritten);

@@ -1,6 +1,7 @@
 //! All that a host has of one disk, and what a seal or a newer head does to that.
 
 use super::adopted::Stay;
+use super::boot::Boot;
 use super::connection::{Access, Connection};
 use super::mirror::{Mirror, Rescue, Sealed};
 use super::owner::{Owner, completed};
@@ -87,6 +88,8 @@ pub(crate) struct State {
     pub home: HomeAccess,
     /// It lasts for as long as this host owns each epoch.
     pub stay: Stay,
+    /// It ends with the stay at the latest.
+    pub boot: Boot,
 }
 
 /// What a takeover is for.
@@ -297,7 +300,7 @@ impl Disk {
         self.change(|state| {
             let follows = state.head().is_some_and(|known| known.epoch.number + 1 == head.epoch.number);
             if !follows || head.owner() != Some(self.io.me) {
-                state.stay = Stay(self.io.serial());
+                (state.stay, state.boot) = (Stay(self.io.serial()), Boot::None);
             }
             (state.head, state.used_at, state.troubles.takeover) = (Some(head.clone()), self.io.now(), None);
             (state.troubles.look, state.troubles.folder) = (None, None);

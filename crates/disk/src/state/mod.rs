@@ -1,6 +1,7 @@
 //! What a host holds, and the rules that take only one step. Nothing here waits.
 
 pub(crate) mod adopted;
+pub(crate) mod boot;
 pub(crate) mod connection;
 pub(crate) mod disk;
 pub(crate) mod lease;
