@@ -136,6 +136,22 @@ fn desktops_get_their_own_files_from_the_array_while_a_neighbour_downloads() {
 }
 
 #[test]
+fn servers_find_their_own_data_on_layered_and_plain_disks() {
+    for scenario in ["servers", "servers-plain"] {
+        let report = run(&format!("{scenario} --desktops 3"));
+        assert_eq!(report.figure("desktops/errors"), Some(0.0));
+        assert!(report.figure("served_mib/array").unwrap() > 0.0);
+    }
+}
+
+#[test]
+fn persistent_desktops_boot_from_what_an_update_has_written() {
+    let report = run("updated --desktops 3");
+    assert_eq!((report.figure("desktops/count"), report.figure("desktops/errors")), (Some(3.0), Some(0.0)));
+    assert!(report.figure("array_read_ops_per_desktop").unwrap() > 20.0);
+}
+
+#[test]
 fn unaligned_writes_reach_the_array_with_the_rest_of_their_blocks() {
     // The run itself compares every block that was written in part with what the desktop expects there.
     let report = run("unaligned --desktops 4");

@@ -14,7 +14,7 @@ const RUNS: usize = 8;
 /// Two requests that follow each other are too often chance.
 const LEAST_REQUESTS: u64 = 3;
 /// What is read beyond a run's end is wasted, so a run is read ahead by one part in so many of its length.
-const AHEAD_SHARE: u64 = 2;
+const AHEAD_SHARE: u64 = 4;
 /// Runs are read ahead only for this long after a miss, so that cached ones cost nothing.
 const COLD_FOR: Duration = Duration::from_secs(1);
 
@@ -99,4 +99,27 @@ impl Forecast {
 fn place_of(addr: BlockAddr) -> (usize, u64, u16) {
     let stretch = addr / OP_BLOCKS;
     (mix(stretch) as usize % REMEMBERED_RIDES, stretch, 1 << (addr % OP_BLOCKS))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn riders_are_taken_as_long_as_some_are_used() {
+        let rides = |used_one_in: u64| {
+            let (mut forecast, mut rides) = (Forecast::default(), 0u64);
+            forecast.note_miss(Time::default());
+            for addr in (0..8000).map(|nth| nth * 100) {
+                if forecast.wants_riders() {
+                    rides += 1;
+                    forecast.note_riders([addr + 1].into_iter());
+                    let next = if rides.is_multiple_of(used_one_in) { addr + 1 } else { addr };
+                    forecast.note_need(Time::default(), &(next..next + 1), 0);
+                }
+            }
+            rides
+        };
+        assert!(rides(4) == 8000 && rides(u64::MAX) < 1100);
+    }
 }

@@ -8,8 +8,8 @@ use crate::state::owner::Owner;
 use blockpool_block::{BLOCK_BYTES, BlockRange};
 use blockpool_store::{Epoch, Purpose};
 
-/// At 5 ms for a read, this gives a guest 200 MB a second.
-const LONGEST_REACH_BYTES: usize = 1 << 20;
+/// At 5 ms for a read, this gives a guest 100 MB a second.
+const LONGEST_REACH_BYTES: usize = 512 << 10;
 /// A small host reads ahead by at most one part in so many of its memory.
 const REACH_SHARE: usize = 128;
 /// One more cancels a disk's oldest, so they don't pile up while the array hangs (R30).
