@@ -183,8 +183,9 @@ impl<I: Io> Search<'_, I> {
         if is_there
             && let Some(view) = unless_damaged(View::open_in(self.files, self.cache, self.disk, position).await)?
         {
-            // Its writer may have ended before the flush, and it is about to count.
-            if !is_proven {
+            // Its writer may have ended before the flush, and it is about to count. A folder that has lost a later
+            // position may have gone back to before the flush, too.
+            if !is_proven || self.lost.is_some() {
                 self.files.flush(FileId::of(position)).await?;
             }
             return Ok(Some(view));

@@ -188,3 +188,24 @@ fn a_rescue_that_has_lost_its_blocks_or_its_mark_doesnt_hide_a_whole_one() {
         assert_eq!((end.view.position(), end.lost), (whole, None), "{lost}");
     }
 }
+
+#[test]
+fn an_end_that_has_gone_back_to_before_its_flush_outlasts_a_power_cut() {
+    for to in 0.. {
+        let mut disk = Disk::new(layered(64), Settings::default());
+        let (array, cut, copy) = (disk.array.clone(), disk.cut_of(40..60), MemoryArray::new());
+        let ops = std::cell::Cell::new(0);
+        let tick = || _ = (ops.replace(ops.get() + 1) == to).then(|| copy.roll_back_to(&array));
+        let first = block_on(disk.writer.append(&Ticking(&array, &tick), &cut)).unwrap().position();
+        if ops.get() <= to {
+            return assert!(to > 2);
+        }
+        let second = disk.write(0..1).position();
+        array.roll_back_to(&copy);
+        [first, second].into_iter().for_each(|counted| block_on(record(&array, DISK, counted, None)).unwrap());
+        let end = disk.find_end(&array).unwrap().view;
+        let before = export(&array, &end);
+        array.power_cut(&mut disk.random);
+        assert!(export(&array, &end) == before, "back to op {to}");
+    }
+}
