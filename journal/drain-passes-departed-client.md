@@ -22,3 +22,17 @@ looks like a dead one, so the drain waits for it too. If a drained disk's owner 
 
 **Limits.** A relay that stays connected is a client, whatever has become of its VM. So is a client over TCP whose machine has vanished and that has no write waiting. A member that doesn't answer the drain's
 question within 2 s is asked again only if it owns a dirty disk, so a first write that was left on another such host isn't waited for. The guide's check that all disks are `clean` shows a disk that one of these has left dirty.
+
+## With attachments
+
+Attachments replaced the backlogs: a detach ends whatever a client has left. That brought the bug back for a disk that is drained before it is detached (`known_issues/drain-passes-attached-client`).
+The drain leaves a disk open if its attachment has a connection, and the disk couldn't tell a running VM's connection from one that only waits for its last requests.
+
+| Option | Verdict |
+|---|---|
+| Drop such a connection | NBD demands that the requests before a goodbye are carried out |
+| Have the command ask every host again, as above | Two seconds for a silent host, on every drain |
+| **Tell the disk (`Input::Depart`)** | One fact, which the daemon already had |
+
+The owner's drain now waits for that connection, and then closes the disk. If the writes still wait after about 12 s, the command fails, and says that a detach gives them up.
+A client over TCP that is killed while its connection isn't being read still counts as a VM until its hang-up shows.

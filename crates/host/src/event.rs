@@ -26,6 +26,10 @@ pub enum Input {
         id: RequestId,
         request: Request,
     },
+    /// The client has said goodbye or hung up, and the connection stays only for the requests that it has left.
+    Depart {
+        connection: ConnectionId,
+    },
     /// Drops the connection's unnumbered writes. Replies to it may still come out, and are to be ignored.
     Disconnect {
         connection: ConnectionId,

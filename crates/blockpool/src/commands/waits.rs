@@ -13,6 +13,8 @@ use tokio::time::timeout;
 const REJOINED_WITHIN: Duration = Duration::from_secs(5);
 /// Time enough for a dead host to be found silent, and for the fence agent to report it off.
 const FENCED_WITHIN: Duration = Duration::from_secs(15);
+/// Time enough for a dead peer to be replaced.
+const PARTED_WITHIN: Duration = Duration::from_secs(10);
 /// Time enough for an election in etcd, a change of path to the array, or a pass of the cleaner.
 const MENDED_WITHIN: Duration = Duration::from_secs(30);
 /// This machine's mount may hang, and a name is not worth more.
@@ -37,6 +39,7 @@ pub(super) fn patience(trouble: &Trouble) -> Option<Duration> {
             Some(REJOINED_WITHIN)
         }
         Trouble::Unfenced(_) => Some(FENCED_WITHIN),
+        Trouble::PartingWrites => Some(PARTED_WITHIN),
         Trouble::NoEtcd | Trouble::Array(_) | Trouble::Full => Some(MENDED_WITHIN),
         Trouble::Rescuing | Trouble::PeerFailed | Trouble::Contended | Trouble::Leaving => None,
     }
@@ -103,6 +106,9 @@ impl Wait {
                 .into(),
             Trouble::Full => "make room on the array, or delete disks; leave the daemons running".into(),
             Trouble::Array(_) => "check the array, and the paths to it; leave the daemons running".into(),
+            Trouble::PartingWrites => format!(
+                "see `blockpool status` for what they wait for, or give them up with `blockpool disk detach {disk} TOKEN`"
+            ),
             Trouble::NoEtcd => "check that its host reaches etcd, and that etcd isn't full".into(),
             Trouble::Rescuing | Trouble::PeerFailed | Trouble::Contended | Trouble::Leaving => {
                 "none, if this is over within seconds; otherwise start more hosts, and check the links between them"

@@ -45,6 +45,8 @@ pub struct Connection {
     pub pause: Pause,
     /// It is on the list of connections to attend to.
     pub listed: bool,
+    /// The host has been told that its client has departed.
+    pub is_reported: bool,
     /// How many sweeps for stalled clients have passed since anything happened on it.
     pub quiet_sweeps: u8,
     overhead: Charge,
@@ -67,6 +69,7 @@ impl Connection {
             unread,
             pause,
             listed: false,
+            is_reported: false,
             quiet_sweeps: 0,
             overhead: Charge::default(),
         }

@@ -262,6 +262,10 @@ impl Clients {
         match advanced {
             Err(error) => self.fail(id, &error),
             Ok(()) if connection.is_finished() => self.close(id),
+            Ok(()) if connection.has_departed() && !connection.is_reported => {
+                connection.is_reported = true;
+                self.shared.inputs.push_back(Input::Depart { connection: id });
+            }
             Ok(()) => {}
         }
     }

@@ -18,13 +18,15 @@ struct Bench {
     clients: Clients,
     poller: Poller,
     buffers: Buffers,
+    /// How many the host has been told of. `inputs` leaves those out.
+    departures: usize,
 }
 
 impl Bench {
     fn new() -> Bench {
         let poller = Poller::new().unwrap();
         let clients = Clients::new(poller.clone(), 0.., BUFFER_BYTES);
-        Bench { clients, poller, buffers: Buffers::default() }
+        Bench { clients, poller, buffers: Buffers::default(), departures: 0 }
     }
 
     fn connect(&mut self, disk: u64) -> UnixStream {
@@ -60,7 +62,9 @@ impl Bench {
             self.clients.flush();
             self.poller.wait(&mut found, false).unwrap();
             if found.is_empty() {
-                return std::iter::from_fn(|| self.clients.poll_input()).collect();
+                let mut inputs = Vec::from_iter(std::iter::from_fn(|| self.clients.poll_input()));
+                self.departures += inputs.extract_if(.., |input| matches!(input, Input::Depart { .. })).count();
+                return inputs;
             }
             found.iter().for_each(|(token, ready)| self.clients.handle_ready(token, ready, &mut self.buffers));
         }
@@ -273,6 +277,7 @@ fn a_client_that_has_gone_no_longer_counts_although_its_writes_wait() {
         if says_goodbye {
             ask(&mut guest, Command::Disconnect, 0, 0);
             assert!(bench.inputs().is_empty());
+            assert_eq!(bench.departures, 1);
         } else {
             drop(guest);
         }

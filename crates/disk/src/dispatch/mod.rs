@@ -70,6 +70,13 @@ impl Disks {
         requests::connect(&self.table.get_or_add(export.disk), connection, export);
     }
 
+    /// Its client has gone, and it stays only for the requests that are left. A drain waits for those.
+    pub fn handle_depart(&mut self, connection: ConnectionId) {
+        if let Some(disk) = self.connections.get(&connection).and_then(|id| self.table.get(*id)) {
+            disk.change(|state| state.connections.get_mut(&connection).map(|it| it.has_departed = true));
+        }
+    }
+
     /// Drops the connection's unnumbered writes. Replies to it may still come out, and are to be ignored.
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
         if let Some(disk) = self.forget_connection(connection).and_then(|id| self.table.get(id)) {

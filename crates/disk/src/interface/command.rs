@@ -117,6 +117,9 @@ pub enum Trouble {
     Unfenced(SessionId),
     #[error("this host is stopping")]
     Leaving,
+    /// Only a drain waits for this.
+    #[error("a client that has ended has left writes that still wait")]
+    PartingWrites,
 }
 
 impl From<blockpool_store::Error> for Trouble {

@@ -22,6 +22,9 @@ use std::time::Duration;
 /// Closing a disk ends the deleting of what its write-back has freed. A drain gives that this long, and `Tidy` does the rest.
 const SWEPT_WITHIN: Duration = Duration::from_secs(5);
 
+/// A drain waits this long for the last writes of a client that has gone, and then says so.
+const PARTED_WITHIN: Duration = Duration::from_secs(2);
+
 /// Publishing a folder may be repeated, and an error leaves open whether the disk exists.
 const PUBLISH_TRIES: usize = 5;
 
@@ -151,11 +154,17 @@ async fn drain(disk: &Disk) -> Result<Head> {
         raise(disk, &head, Some(position)).await?;
         disk.io.within(SWEPT_WITHIN, disk.until(|state| (state.has_writer() || is_swept(state)).then_some(()))).await;
         drop(waiting);
-        if disk.state().has_writer() {
+        if disk.state().has_guest() {
             return Ok(head);
         }
+        // The requests before a goodbye must be carried out, and until then the disk can't be closed (P36).
+        if disk.state().has_writer() {
+            let finished = disk.until(|state| (state.has_guest() || !state.has_writer()).then_some(()));
+            disk.io.within(PARTED_WITHIN, finished).await.ok_or(Trouble::PartingWrites)?;
+            continue;
+        }
         let head = insist(disk, Aim::Close).await?;
-        if disk.state().serving().is_none() || disk.state().has_writer() {
+        if disk.state().serving().is_none() || disk.state().has_guest() {
             return Ok(head);
         }
         // A client has left a write behind that may wait for a dead peer. A takeover commits it.

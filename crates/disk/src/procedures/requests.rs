@@ -47,7 +47,9 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, Export { head, token, snaps
         let access = token.map_or(Access::ReadOnly, |token| Access::Token(token, standing));
         let snapshot = snapshot.map(|position| SnapshotReader { position, views: Default::default() }.into());
         let (writes, tasks) = Default::default();
-        state.connections.insert(id, Connection { access, writes, written_to: 0, tasks, snapshot });
+        state
+            .connections
+            .insert(id, Connection { access, has_departed: false, writes, written_to: 0, tasks, snapshot });
     });
 }
 

@@ -16,6 +16,8 @@ const SHORTEST_COPY_BYTES: u64 = 32 << 10;
 
 pub(crate) struct Connection {
     pub access: Access,
+    /// Its client has said goodbye or hung up.
+    pub has_departed: bool,
     /// In order of arrival (A4).
     pub writes: VecDeque<Write>,
     /// The offset at which its last write ended.

@@ -357,6 +357,11 @@ impl State {
         self.connections.values().any(|connection| connection.is(Standing::Current))
     }
 
+    /// The same, and its client is still there.
+    pub fn has_guest(&self) -> bool {
+        self.connections.values().any(|connection| connection.is(Standing::Current) && !connection.has_departed)
+    }
+
     /// From when the disk may be closed. None while it is in use.
     pub fn idle_from(&self, shared: &Shared) -> Option<Time> {
         let is_attached_here = self.head()?.attachments.current.is_some_and(|it| it.host == shared.io.me.host);

@@ -44,7 +44,7 @@ scripts! {
     held_write_shows_no_wait, [], Fixed;
     remount_hides_reboot, [Fuse, Root], Fixed;
     drained_disk_stays_dirty, [], Fixed;
-    drain_passes_attached_client, [], Open("left the disk dirty");
+    drain_passes_attached_client, [], Fixed;
     drain_blames_answering_host, [], Fixed;
     small_host_waits_for_fence, [Fuse], Fixed;
     idle_disk_needs_reopen, [], Fixed;
