@@ -1,4 +1,4 @@
-# `recover` fails on a full array (partly open)
+# `recover` fails on a full array
 
 **How it shows.** etcd is lost while the array is full. `recover` can't post its first request, and no disk can be deleted before it has run. Nothing is lost, and the daemons keep their memory.
 
@@ -10,10 +10,19 @@
 
 **Cost.** 2 MiB of the array. A `recover` that refuses has used the file up too, until a daemon next starts.
 
-**What is left.** Daemons whose writes the full array has refused take that room at once, and their saved logs may need far more than any fixed amount. Under a snapshot the removal frees nothing.
-Nor does it on the lab's full mount, so the case that first showed the bug, `known_issues/recover-stuck-on-full-array`, is still expected to fail. Neither of these has been built:
+## When others take that room
 
-- *Deleting a disk without etcd.* Only the daemons know whether it has a client, and asking them is what needs room.
-- *Requests and answers by renaming files that were made beforehand.* That would do for daemons that hold nothing unlogged, and needs a second form of every notice and of the marker.
+Daemons whose writes the full array has refused take the 2 MiB at once. On the lab's full mount a removal frees nothing either.
 
-**The way out.** Give the array more room, or remove a file that is not blockpool's, and run `recover` again.
+| Option | Verdict |
+|---|---|
+| Requests, answers and the marker by renaming files that were made beforehand | Every notice needs a second form. The marker's swap rests on a hard link, and NFS has no rename that refuses to replace |
+| **Deleting a disk without etcd** | It was first rejected, since only the daemons knew whether a disk had a client. Now its head says so, and renaming that ends the disk for every host (D11) |
+
+So while etcd is empty and the array has less than 32 MiB free, `disk delete` takes a disk whose head is closed, and names no attachment and no writer of its volume (`recover/make_room.rs`). A `recover` that fails on a full array says so.
+It gives the disk its last head, and removes its other files and its volume. The head and the manifest stay. Removing those too would have lost the name (R33), since there may be no room to record it yet.
+The recovery finds an interrupted delete, and asks for it to be repeated.
+
+**Tests.** `known_issues/recover-stuck-on-full-array`, and `recover-after-making-room`, which goes to the end on a real file system.
+
+**Limits.** If every disk is attached or open, or the array's snapshots keep what is removed, the array must be given more room. Without etcd, nothing notices that a folder has gone back to a time when its disk was closed.

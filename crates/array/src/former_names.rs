@@ -4,7 +4,10 @@
 //! one up lists few others.
 
 use crate::{Array, Error};
+use futures::future::try_join_all;
+use std::collections::HashMap;
 
+const FOLDERS: &str = "former-disks-";
 const RELEASED: &str = "released";
 const DELETED: &str = "deleted";
 
@@ -16,13 +19,34 @@ pub async fn remember(array: &Array, name: &str, was_released: bool) -> Result<(
 /// None if no disk has had the name. Otherwise whether every disk that had it was released.
 pub async fn were_all_released(array: &Array, name: &str) -> Result<Option<bool>, Error> {
     let (folder, hash) = place_of(name);
-    let notices = array.list_notices(&folder).await?;
-    let fates = notices.iter().filter_map(|notice| notice.strip_prefix(&hash)?.strip_prefix('.'));
-    Ok(fates.map(|fate| fate == RELEASED).reduce(|a, b| a && b))
+    Ok(verdict(&array.list_notices(&folder).await?, &hash))
+}
+
+/// The notices of every folder, for looking many names up.
+pub struct All(HashMap<String, Vec<String>>);
+
+impl All {
+    pub async fn read(array: &Array) -> Result<All, Error> {
+        let list = async |folder: String| array.list_notices(&folder).await.map(|notices| (folder, notices));
+        let mut folders = array.list_notices("").await?;
+        folders.retain(|folder| folder.starts_with(FOLDERS));
+        Ok(All(try_join_all(Vec::from_iter(folders.into_iter().map(list))).await?.into_iter().collect()))
+    }
+
+    /// Like [`were_all_released`].
+    pub fn were_all_released(&self, name: &str) -> Option<bool> {
+        let (folder, hash) = place_of(name);
+        verdict(self.0.get(&folder)?, &hash)
+    }
+}
+
+fn verdict(notices: &[String], hash: &str) -> Option<bool> {
+    let fates = notices.iter().filter_map(|notice| notice.strip_prefix(hash)?.strip_prefix('.'));
+    fates.map(|fate| fate == RELEASED).reduce(|a, b| a && b)
 }
 
 /// A disk's name may be too long to be part of another, so a hash stands for it.
 fn place_of(name: &str) -> (String, String) {
     let hash = blake3::hash(name.as_bytes()).to_hex();
-    (format!("former-disks-{}", &hash[..2]), hash[..32].to_owned())
+    (format!("{FOLDERS}{}", &hash[..2]), hash[..32].to_owned())
 }

@@ -139,7 +139,7 @@ impl Operator {
         let record = match self.disk(disk).await {
             Ok(record) => record,
             // The token has gone with its disk.
-            Err(error) if !error.is::<EtcdError>() && self.etcd.former_disk(disk).await?.is_some() => return Ok(()),
+            Err(error) if !error.is::<EtcdError>() && self.former_disk(disk).await?.is_some() => return Ok(()),
             Err(error) => return Err(error),
         };
         // `seen` matters only to a change that adds a token.

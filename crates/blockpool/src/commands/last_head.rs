@@ -59,8 +59,7 @@ impl Operator {
     pub(super) async fn end_disk(&self, disk: DiskId, heads: &Heads, heir: Option<VolumeId>) -> Result<()> {
         let Some(newest) = heads.newest() else { return Ok(()) };
         self.fence_home_writer(newest).await?;
-        let last = Head { tenure: Tenure::Deleted, ..Head::first(next_epoch(newest, heir)?, newest.base) };
-        self.replace_head(disk, heads.on_array.as_ref(), last).await.map(drop)
+        self.replace_head(disk, heads.on_array.as_ref(), last_after(newest, heir)?).await.map(drop)
     }
 
     /// Gives a closed disk another closed head, so that no command can end it that has read this one. None if the head
@@ -135,6 +134,10 @@ impl Operator {
              {token}`; a waiting disk that can't be detached is given up by `blockpool disk delete {name} --force`"
         )
     }
+}
+
+pub(super) fn last_after(head: &Head, heir: Option<VolumeId>) -> Result<Head> {
+    Ok(Head { tenure: Tenure::Deleted, ..Head::first(next_epoch(head, heir)?, head.base) })
 }
 
 pub(super) fn next_epoch(head: &Head, heir: Option<VolumeId>) -> Result<Epoch> {

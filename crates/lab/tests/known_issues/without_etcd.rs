@@ -27,7 +27,8 @@ scripts! {
     unanswered_write_returns_after_a_move, [Namespaces], Fixed;
     shutdown_loses_writes, [], Fixed;
     recover_on_full_ext4, [LoopDevices], Fixed;
-    recover_stuck_on_full_array, [Fuse], Open("recover exits with 1, and a delete that would make room with 1");
+    recover_stuck_on_full_array, [Fuse], Fixed;
+    recover_after_making_room, [LoopDevices], Fixed;
     failed_write_stops_logging_without_etcd, [Fuse], Fixed;
     failed_flush_stops_logging_without_etcd, [], Fixed;
     first_write_waits_for_etcd, [], Fixed;
