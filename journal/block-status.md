@@ -27,7 +27,7 @@ The figures are computed, not measured.
 
 Zeros of any length are one entry of the log, so they are always faster than a write, and `FAST_ZERO` is honoured by never refusing it.
 
-`NO_HOLE` asks that later writes to the range can't fail for lack of room. It is still ignored, and known_issues/no-hole-is-ignored stays open.
+`NO_HOLE` asks that later writes to the range can't fail for lack of room. It was ignored at first, for these reasons. [The first option has since been built](no-hole-is-ignored.md).
 
 | Option | Why not |
 |---|---|

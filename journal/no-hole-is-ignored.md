@@ -1,9 +1,22 @@
-# NBD's `NO_HOLE` is ignored (open)
+# NBD's `NO_HOLE` was ignored
 
-**How it shows.** A guest writes zeros with the flag, and the volume loses the space that it had. On a full array a later write there is acknowledged and logged, but its drain waits for room.
+**How it showed.** A guest wrote zeros with the flag, and the volume lost the space that it had. NBD's specification demands support for the flag of every server that offers write-zeroes.
 
-**Cause.** A trim, a write-zeroes and a written block of zeros are one kind of entry, in memory, on the wire and in the redo log. Applying it frees the space.
+**Cause.** A trim, a write-zeroes and a written block of zeros were one kind of entry, in memory, on the wire and in the folder. Its write-back punched a hole.
 
-**Why it is open.** The flag would need a second kind of zeros in all three formats.
+| Option | Verdict |
+|---|---|
+| Don't offer write-zeroes | Clients would send the zeros as data, which is stored as holes too. Wiping 40 GiB would take ten million entries, and not ten |
+| Never punch holes in a volume | Trims would free nothing |
+| Wait for the write-back, allocate, and only then answer | No format changes. But QEMU sets the flag on most zeros, which would then wait for the array, and for its outages |
+| **A second kind of zeros** | It was thought to need a flag in every message and table. A block that is marked by its address in memory (`Block::kept_zeros`) passes through all of those unchanged |
 
-**Test.** `known_issues/no-hole-is-ignored`, which is expected to fail.
+**Fix.** That block is one byte on the wire, and `KeptZeros` in batches and leaves. Views show it as zeros, so no reader knows of it. Its write-back punches the hole and then allocates the range, since NFS has no request that does both.
+Where allocating isn't supported, as on a LUN or on NFS 3, the zeros are written.
+
+**Tests.** `known_issues/no-hole-is-ignored`, and `end_to_end/holes.rs`, in which the owner dies first.
+
+**Cost.** One more request to the array for each such range. A guest that zeroes a thin plain disk with the flag now fills its volume, as it has asked.
+
+**Limits.** A layered disk has no place that a block will be written to, so it reserves nothing. On any disk a later write first needs room in a segment. It waits for that, and never fails with `ENOSPC`.
+Block status still reports such zeros as a hole, which in NBD says just that. Zeros that are written as data still punch a hole, and the stand-in array ignores the flag.

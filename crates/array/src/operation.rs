@@ -1,7 +1,9 @@
 //! [`ArrayOp`] and its result as plain bytes, so that the array's threads never make or drop a block.
 
 use crate::{Array, Error};
-use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockRange, SessionId, Volume, VolumeId};
+use blockpool_block::{
+    ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockRange, SessionId, Space, Volume, VolumeId,
+};
 use bytes::Bytes;
 use std::ops::Range;
 
@@ -9,7 +11,7 @@ use std::ops::Range;
 pub enum Operation {
     Read { volume: Volume, bytes: Range<u64> },
     Write { session: SessionId, volume: Volume, offset: u64, bytes: Bytes },
-    Discard { session: SessionId, volume: Volume, bytes: Range<u64> },
+    Discard { session: SessionId, volume: Volume, bytes: Range<u64>, space: Space },
     Flush { session: SessionId, volume: Volume },
     SaveTrace { image: VolumeId, offset: u64, bytes: Bytes },
     Close { volume: Volume },
@@ -45,8 +47,8 @@ impl From<ArrayOp> for Operation {
             ArrayOp::SaveTrace { image, start, blocks } => {
                 Operation::SaveTrace { image, offset: in_bytes(start..start).start, bytes: join(&blocks) }
             }
-            ArrayOp::Discard { session, volume, range } => {
-                Operation::Discard { session, volume, bytes: in_bytes(range) }
+            ArrayOp::Discard { session, volume, range, space } => {
+                Operation::Discard { session, volume, bytes: in_bytes(range), space }
             }
             ArrayOp::Flush { session, volume } => Operation::Flush { session, volume },
             ArrayOp::Close { volume } => Operation::Close { volume },
@@ -78,7 +80,9 @@ impl Array {
             Operation::Write { session, volume, offset, bytes } => {
                 self.write(session, &volume, offset, bytes).await.map(done)
             }
-            Operation::Discard { session, volume, bytes } => self.discard(session, &volume, bytes).await.map(done),
+            Operation::Discard { session, volume, bytes, space } => {
+                self.zero(session, &volume, bytes, space).await.map(done)
+            }
             Operation::Flush { session, volume } => self.flush(session, &volume).await.map(done),
             Operation::SaveTrace { image, offset, bytes } => {
                 let volume = Volume::boot_trace(image);

@@ -7,6 +7,14 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionId(pub u64);
 
+/// What becomes of the space of a range that is zeroed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Space {
+    Freed,
+    /// It is allocated, also if it was a hole before. NBD's `NO_HOLE` demands that.
+    Kept,
+}
+
 /// Every operation gets exactly one result, however long that takes. If a volume ends inside a block, the rest of
 /// that block reads as zeros and is not written.
 #[derive(Clone, Debug)]
@@ -17,7 +25,7 @@ pub enum ArrayOp {
     /// is unknown until the session is fenced (S13).
     Write { session: SessionId, volume: Volume, start: BlockAddr, blocks: Vec<Block> },
     /// A write after which the range reads as zeros. Storage that can't punch holes has them written.
-    Discard { session: SessionId, volume: Volume, range: BlockRange },
+    Discard { session: SessionId, volume: Volume, range: BlockRange, space: Space },
     /// Fails if the session was fenced, or may have lost a completed write.
     Flush { session: SessionId, volume: Volume },
     /// Writes to the [`Volume::boot_trace`] of this image, and flushes it. That needs no session, since a late or torn

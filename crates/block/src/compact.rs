@@ -82,6 +82,15 @@ impl Block {
     pub fn is_zero(&self) -> bool {
         self.key == 0
     }
+
+    /// Its body tells it from other zeros.
+    pub fn kept_zeros() -> Block {
+        Block { key: 0, body: Arc::new(Body { words: Some([0; _]), bytes: OnceLock::new() }).into() }
+    }
+
+    pub fn keeps_space(&self) -> bool {
+        self.is_zero() && self.body.get().is_some()
+    }
 }
 
 impl Deref for Block {
@@ -146,5 +155,6 @@ mod tests {
         }
         assert_ne!(Block::new(&[0xff; BLOCK_BYTES]).fingerprint(), Fingerprint([0xff; 32]));
         assert_eq!((blocks[0].clone(), blocks[0].fingerprint()), (Block::ZERO, Fingerprint::ZERO));
+        assert!(Block::kept_zeros().keeps_space() && !blocks[0].keeps_space());
     }
 }

@@ -37,7 +37,7 @@ pub(crate) async fn read(
         let (fingerprint, slot) = match extent.content {
             Content::Block { fingerprint, place: Place(slot) } => (Some(fingerprint), slot),
             Content::Adopted => (None, None),
-            Content::Unwritten | Content::Zeros | Content::Unreadable => continue,
+            Content::Unwritten | Content::Zeros | Content::KeptZeros | Content::Unreadable => continue,
         };
         for address in extent.range.clone() {
             let index = results.len();

@@ -41,7 +41,7 @@ async fn values(io: &impl Io, view: &View, range: BlockRange, purpose: Purpose) 
             }
         }
         let value = match content {
-            Content::Unwritten | Content::Zeros => Value::Known(Fingerprint::ZERO),
+            Content::Unwritten | Content::Zeros | Content::KeptZeros => Value::Known(Fingerprint::ZERO),
             Content::Block { fingerprint, .. } => Value::Known(fingerprint),
             Content::Adopted | Content::Unreadable => Value::Unknown,
         };

@@ -122,7 +122,14 @@ async fn check_one(files: Files<'_, impl Io>, view: &View) -> Report {
             extent.content = Content::ZEROS_AT_HOME;
         }
         located.retain(|extent| matches!(extent.content, Content::Block { .. } | Content::Unreadable));
-        while !located.is_empty() {
+        while let Some(first) = located.front_mut() {
+            let is_blank = first.content == Content::ZEROS_AT_HOME && first.blocks() > BLOCKS_AT_ONCE;
+            if let Some(volume) = view.home().filter(|_| is_blank) {
+                // Its last block is left to read, so that the extent isn't empty.
+                let end = files.io.end_of_hole(volume, first.range.start).await.min(first.range.end - 1);
+                report.checked_blocks += end - first.range.start;
+                first.range.start = end;
+            }
             let extents = blocks::take_group(&mut located, BLOCKS_AT_ONCE);
             let mut read = blocks::read(files, view.home(), &extents).await.into_iter();
             for extent in extents {

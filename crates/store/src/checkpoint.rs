@@ -1,7 +1,7 @@
 //! What a checkpoint holds: all that is known of the disk, apart from the pages of its map.
 
 use crate::description::Description;
-use crate::extent::{Content, Extent};
+use crate::extent::Extent;
 use crate::file::FileId;
 use crate::map::Layer;
 use crate::position::Position;
@@ -56,7 +56,7 @@ pub(crate) struct Logged {
 
 impl Logged {
     pub fn new(position: Position, extents: &[Extent]) -> Logged {
-        let zeros = || extents.iter().filter(|extent| extent.content == Content::Zeros);
+        let zeros = || extents.iter().filter(|extent| extent.content.is_zeros());
         let (entries, zeroed_blocks) = (extents.len(), zeros().map(Extent::blocks).sum());
         Logged { position, entries, zeroed_blocks, has_blocks: zeros().count() < entries }
     }

@@ -34,8 +34,14 @@ impl Cut {
     }
 
     pub fn zero(&mut self, range: BlockRange) {
+        self.fill(range, Block::ZERO);
+    }
+
+    /// With either kind of zeros.
+    pub fn fill(&mut self, range: BlockRange, zeros: Block) {
+        assert!(zeros.is_zero());
         if !range.is_empty() {
-            self.put(range, Block::ZERO);
+            self.put(range, zeros);
         }
     }
 
@@ -47,9 +53,9 @@ impl Cut {
         while let Some((&start, &(end, _))) = self.entries.range(..range.end).next_back()
             && end > range.start
         {
-            self.entries.remove(&start);
+            let (_, zeros) = self.entries.remove(&start).expect("it has just been found");
             let rests = [start..range.start, range.end..end].into_iter().filter(|rest| !rest.is_empty());
-            self.entries.extend(rests.map(|rest| (rest.start, (rest.end, Block::ZERO))));
+            self.entries.extend(rests.map(|rest| (rest.start, (rest.end, zeros.clone()))));
         }
         self.entries.insert(range.start, (range.end, block));
     }
@@ -72,6 +78,7 @@ pub(crate) struct Contents(Vec<(u64, Written)>);
 enum Written {
     Zeros { blocks: u64 },
     Block { fingerprint: Fingerprint, encoding: Encoding },
+    KeptZeros { blocks: u64 },
 }
 
 impl Contents {
@@ -91,6 +98,12 @@ impl Contents {
         let (mut list, mut gaps, mut encodings) = (Vec::new(), Gaps::default(), encodings.into_iter());
         for (range, block) in entries {
             match (gaps.encode(range), block.is_zero(), list.last_mut()) {
+                (0, true, Some((_, Written::KeptZeros { blocks }))) if block.keeps_space() => {
+                    *blocks += range.end - range.start
+                }
+                (gap, true, _) if block.keeps_space() => {
+                    list.push((gap, Written::KeptZeros { blocks: range.end - range.start }))
+                }
                 (0, true, Some((_, Written::Zeros { blocks }))) => *blocks += range.end - range.start,
                 (gap, true, _) => list.push((gap, Written::Zeros { blocks: range.end - range.start })),
                 (gap, false, _) => {
@@ -113,6 +126,9 @@ impl Contents {
         for (gap, written) in &self.0 {
             extents.push(match *written {
                 Written::Zeros { blocks } => Extent { range: gaps.decode(*gap, blocks)?, content: Content::Zeros },
+                Written::KeptZeros { blocks } => {
+                    Extent { range: gaps.decode(*gap, blocks)?, content: Content::KeptZeros }
+                }
                 Written::Block { fingerprint, encoding } => {
                     let place = Place(Some(Slot { file, offset, encoding }));
                     offset = offset.checked_add(encoding.bytes())?;

@@ -44,7 +44,7 @@ impl<'a> Export<'a> {
         for extent in extents {
             match extent.content {
                 Content::Unwritten => pieces.push((extent.range, Ok(Piece::Unwritten))),
-                Content::Zeros => pieces.push((extent.range, Ok(Piece::Zeros))),
+                Content::Zeros | Content::KeptZeros => pieces.push((extent.range, Ok(Piece::Zeros))),
                 Content::Unreadable => pieces.push((extent.range, Err(self.scan.failure()))),
                 Content::Block { .. } | Content::Adopted => {
                     let read = blocks.by_ref().take(extent.blocks() as usize);

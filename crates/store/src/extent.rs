@@ -17,6 +17,8 @@ pub enum Content {
     /// The origin's, or zeros.
     Unwritten,
     Zeros,
+    /// Zeros whose write-back allocates their space. A view shows them as `Zeros`.
+    KeptZeros,
     /// Exactly one block.
     Block {
         fingerprint: Fingerprint,
@@ -62,6 +64,11 @@ impl Content {
     /// Whether it is a stored block that this epoch or a later one is not known to have written.
     pub fn may_be_from_before(&self, epoch: Epoch) -> bool {
         matches!(self, Content::Block { place, .. } if place.0.is_none_or(|slot| slot.file.epoch < epoch))
+    }
+
+    /// Of either kind, and not written back.
+    pub(crate) fn is_zeros(&self) -> bool {
+        matches!(self, Content::Zeros | Content::KeptZeros)
     }
 
     pub(crate) fn is_at_home(&self) -> bool {

@@ -22,6 +22,8 @@ pub enum HomeOp {
     Write(BlockAddr, Vec<Block>),
     /// Makes the range read as zeros.
     Zero(BlockRange),
+    /// The same, and leaves no hole.
+    Allocate(BlockRange),
     Flush,
 }
 
@@ -37,6 +39,11 @@ pub trait Io {
         op: HomeOp,
         purpose: Purpose,
     ) -> impl Future<Output = Result<Vec<Block>, ArrayError>>;
+
+    /// An address up to which the home volume is known to have a hole that begins at `start`.
+    fn end_of_hole(&self, _volume: &Volume, start: BlockAddr) -> impl Future<Output = BlockAddr> {
+        async move { start }
+    }
 
     /// How many blocks a job may hold until it asks again or ends: from one to `wanted`.
     fn job_blocks(&self, wanted: usize) -> usize {

@@ -216,7 +216,7 @@ impl MemoryArray {
                 moved_blocks = blocks.len();
                 volume.write(start, blocks);
             }
-            HomeOp::Zero(range) => {
+            HomeOp::Zero(range) | HomeOp::Allocate(range) => {
                 let written: Vec<BlockAddr> = volume.blocks.range(range).map(|(address, _)| *address).collect();
                 written.into_iter().for_each(|address| volume.write(address, [Block::ZERO]));
             }

@@ -161,7 +161,9 @@ impl View {
 
     /// Turns what the map says into what a reader needs to know.
     pub(crate) fn present(&self, mut extents: Vec<Extent>) -> Vec<Extent> {
-        for extent in extents.iter_mut().filter(|extent| extent.content == Content::ZEROS_AT_HOME) {
+        for extent in
+            extents.iter_mut().filter(|extent| matches!(extent.content, Content::ZEROS_AT_HOME | Content::KeptZeros))
+        {
             extent.content = Content::Zeros;
         }
         self.mark_adopted(extents)

@@ -104,9 +104,11 @@ impl StandIn {
                     .map(|(at, length)| client.write(at, &bytes[(at - offset) as usize..][..length as usize]))
                     .collect()
             }
-            Change::Discard { offset, length } => pieces(offset, within(size_bytes, offset, length)?, MOST_ZEROS_BYTES)
-                .map(|(at, length)| client.write_zeroes(at, length))
-                .collect(),
+            Change::Discard { offset, length, .. } => {
+                pieces(offset, within(size_bytes, offset, length)?, MOST_ZEROS_BYTES)
+                    .map(|(at, length)| client.write_zeroes(at, length))
+                    .collect()
+            }
             Change::Flush => vec![client.flush()],
         };
         for request in requests {

@@ -402,7 +402,11 @@ impl Transmission {
             Command::Write => Ok(Step::Write(self.open(request, arrived))),
             _ if shared.writes_of(self.access).try_take(&mut self.writes, BLOCK_BYTES) => {
                 let whole = self.open(request, arrived);
-                self.submit(whole, disk::Request::Zero { offset, length }, shared);
+                let zero = match request.flags & Request::NO_HOLE {
+                    0 => disk::Request::Zero { offset, length },
+                    _ => disk::Request::ZeroKeepingSpace { offset, length },
+                };
+                self.submit(whole, zero, shared);
                 Ok(Step::Header)
             }
             _ => wait(Pause::NeedsRoom),

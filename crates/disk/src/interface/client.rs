@@ -71,6 +71,11 @@ pub enum Request {
         offset: u64,
         length: u32,
     },
+    /// Write-zeroes with `NO_HOLE`.
+    ZeroKeepingSpace {
+        offset: u64,
+        length: u32,
+    },
     /// Answered with `Written`.
     Flush,
 }

@@ -7,7 +7,7 @@ use crate::runtime::signal::Finally;
 use crate::state::disk::Disk;
 use blockpool_block::{
     ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockRange, Fingerprint, FolderError, FolderOp,
-    FolderReply, FolderResult, Payload, SessionId, Time, Volume,
+    FolderReply, FolderResult, Payload, SessionId, Space, Time, Volume,
 };
 use blockpool_store::{HomeOp, Position, Purpose, View};
 use futures::channel::oneshot;
@@ -205,8 +205,9 @@ impl blockpool_store::Io for Array<'_> {
                 self.paced_write(bytes, self.write_home(|session| ArrayOp::Write { session, volume, start, blocks }))
                     .await
             }
-            HomeOp::Zero(range) => {
-                self.paced(1, self.write_home(|session| ArrayOp::Discard { session, volume, range })).await
+            HomeOp::Zero(ref range) | HomeOp::Allocate(ref range) => {
+                let (range, space) = (range.clone(), if let HomeOp::Zero(_) = op { Space::Freed } else { Space::Kept });
+                self.paced(1, self.write_home(|session| ArrayOp::Discard { session, volume, range, space })).await
             }
             HomeOp::Flush => self.write_home(|session| ArrayOp::Flush { session, volume }).await,
         }

@@ -12,7 +12,7 @@ use crate::runtime::signal::race;
 use crate::state::boot::Boot;
 use crate::state::connection::{Access, Connection, Data, SnapshotReader, Write};
 use crate::state::disk::{Disk, State};
-use blockpool_block::{BlockRange, Image, Standing};
+use blockpool_block::{Block, BlockRange, Image, Standing};
 use blockpool_store::{Content, Extent};
 
 /// A read that only the pool has to answer.
@@ -108,7 +108,8 @@ pub(crate) fn handle(disk: &Disk, id: RequestId, request: Request) -> Option<Ima
         }
         Request::WriteBlocks { offset, blocks } => (offset, Data::Blocks(blocks)),
         Request::Write { offset, data } => (offset, Data::Bytes(data)),
-        Request::Zero { offset, length } => (offset, Data::Zeros(length)),
+        Request::Zero { offset, length } => (offset, Data::Zeros(length, Block::ZERO)),
+        Request::ZeroKeepingSpace { offset, length } => (offset, Data::Zeros(length, Block::kept_zeros())),
     };
     let write = Write::new(id.cookie, disk.io.serial(), disk.io.now(), offset, data);
     if write.is_numbered() {

@@ -33,7 +33,10 @@ pub(crate) async fn answer(disk: &Disk, reader: &SnapshotReader, request: Reques
             Reply::Surveys(surveys)
         }
         Request::Flush => Reply::Written,
-        Request::WriteBlocks { .. } | Request::Write { .. } | Request::Zero { .. } => Reply::Revoked,
+        Request::WriteBlocks { .. }
+        | Request::Write { .. }
+        | Request::Zero { .. }
+        | Request::ZeroKeepingSpace { .. } => Reply::Revoked,
     }
 }
 

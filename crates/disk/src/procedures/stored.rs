@@ -129,7 +129,7 @@ pub(crate) async fn survey(disk: &Disk, view: &View, range: BlockRange, mut surv
 /// The end of an extent that the map alone shows to be zeros.
 fn zeros_in(range: &BlockRange, content: &Content, image_end: BlockAddr) -> BlockRange {
     match content {
-        Content::Zeros => range.clone(),
+        Content::Zeros | Content::KeptZeros => range.clone(),
         Content::Unwritten => image_end.clamp(range.start, range.end)..range.end,
         Content::Block { .. } | Content::Adopted | Content::Unreadable => range.end..range.end,
     }

@@ -83,7 +83,8 @@ pub(crate) enum Data {
     /// The offset is that of a block.
     Blocks(Vec<Block>),
     Bytes(Bytes),
-    Zeros(u32),
+    /// So many bytes of this kind of zeros.
+    Zeros(u32, Block),
 }
 
 impl Write {
@@ -91,7 +92,7 @@ impl Write {
         let length = match &data {
             Data::Blocks(blocks) => blocks.len() as u64 * BLOCK,
             Data::Bytes(bytes) => bytes.len() as u64,
-            Data::Zeros(length) => u64::from(*length),
+            Data::Zeros(length, _) => u64::from(*length),
         };
         Write {
             cookie,
@@ -138,7 +139,7 @@ impl Write {
         let start = self.rest.start;
         let block = self.onto(start, base.unwrap_or(&Block::ZERO));
         self.rest.start = match self.data {
-            Data::Zeros(_) if base.is_none() => self.bytes.end / BLOCK,
+            Data::Zeros(..) if base.is_none() => self.bytes.end / BLOCK,
             _ => start + 1,
         };
         (start..self.rest.start, block)
@@ -156,8 +157,11 @@ impl Write {
         match &self.data {
             Data::Blocks(blocks) => blocks[(addr - self.bytes.start / BLOCK) as usize].clone(),
             Data::Bytes(bytes) => patched(&bytes[from(self.bytes.start)]),
-            Data::Zeros(_) if base.is_zero() => Block::ZERO,
-            Data::Zeros(_) => patched(&Block::ZERO[from(addr * BLOCK)]),
+            Data::Zeros(_, zeros) if base.is_zero() => zeros.clone(),
+            Data::Zeros(_, zeros) => match patched(&zeros[from(addr * BLOCK)]) {
+                block if block.is_zero() => zeros.clone(),
+                block => block,
+            },
         }
     }
 

@@ -260,7 +260,7 @@ pub(crate) fn to_store<'a>(
 ) -> blockpool_store::Cut {
     let mut cut = blockpool_store::Cut::new(sequence);
     for (range, block) in entries {
-        if block.is_zero() { cut.zero(range) } else { cut.write(range.start, Block::clone(block)) }
+        if block.is_zero() { cut.fill(range, Block::clone(block)) } else { cut.write(range.start, Block::clone(block)) }
     }
     cut
 }

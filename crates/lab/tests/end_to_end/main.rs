@@ -24,6 +24,7 @@ mod folders;
 mod formats;
 mod guide;
 mod health;
+mod holes;
 mod identity;
 mod in_and_out;
 mod indexes;

@@ -62,7 +62,7 @@ scripts! {
     aborted_write_lands_late, [Fuse], Fixed;
     threads_outgrow_memory, [Fuse], Fixed;
     many_clones_outgrow_memory, [], Fixed;
-    no_hole_is_ignored, [], Open("has kept: [0-7] of 8");
+    no_hole_is_ignored, [], Fixed;
     wide_flood_drops_known_callers, [], Fixed;
     speaking_flood_drops_callers, [], Open("is hung up on");
     handover_waits_for_notices, [Fuse], Fixed;

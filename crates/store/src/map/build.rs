@@ -132,7 +132,7 @@ impl<'a, I: Io> LayerBuilder<'a, I> {
 }
 
 fn continues(last: &Extent, next: &Extent) -> bool {
-    matches!(last.content, Content::Zeros | Content::ZEROS_AT_HOME)
+    matches!(last.content, Content::Zeros | Content::KeptZeros | Content::ZEROS_AT_HOME)
         && last.content == next.content
         && last.range.end == next.range.start
 }

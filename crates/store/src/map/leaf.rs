@@ -36,6 +36,9 @@ enum Entry {
         kind: Kind,
         offset: u32,
     },
+    KeptZeros {
+        blocks: u64,
+    },
 }
 
 /// It has at least one entry, and all make sense.
@@ -63,6 +66,7 @@ impl Cursor {
         let stored = |fingerprint, slot| (1, Content::Block { fingerprint, place: Place(Some(slot)) });
         let (blocks, content) = match entry {
             Entry::Zeros { blocks } => (blocks, Content::Zeros),
+            Entry::KeptZeros { blocks } => (blocks, Content::KeptZeros),
             Entry::ZerosAtHome { blocks } => (blocks, Content::ZEROS_AT_HOME),
             Entry::AtHome { fingerprint } => (1, Content::at_home(fingerprint)),
             Entry::Next { fingerprint, encoding } => {
@@ -141,6 +145,7 @@ impl LeafBuilder {
     pub fn push(&mut self, extent: Extent) {
         let entry = match extent.content {
             Content::Zeros => Entry::Zeros { blocks: extent.blocks() },
+            Content::KeptZeros => Entry::KeptZeros { blocks: extent.blocks() },
             Content::ZEROS_AT_HOME => Entry::ZerosAtHome { blocks: extent.blocks() },
             Content::Block { fingerprint, place: Place(None) } => Entry::AtHome { fingerprint },
             Content::Block { fingerprint, place: Place(Some(slot)) } => self.stored(fingerprint, slot),

@@ -120,7 +120,7 @@ fn group_length(extents: &[Extent], most_runs: usize) -> usize {
     let is_beyond = |extent: &Extent| {
         if !extent.content.is_at_home() {
             runs += usize::from(end.replace(extent.range.end) != Some(extent.range.start));
-            trims += usize::from(extent.content == Content::Zeros);
+            trims += usize::from(extent.content.is_zeros());
         }
         runs > most_runs.max(1) || trims > OPS_AT_ONCE
     };
@@ -203,8 +203,9 @@ impl<I: Io> Round<'_, I> {
         let before = self.samples.last().cloned();
         let (mut after, mut ops, mut last) = (group.to_vec(), Vec::new(), None);
         for extent in &mut after {
-            if extent.content == Content::Zeros {
-                ops.push(HomeOp::Zero(extent.range.clone()));
+            if extent.content.is_zeros() {
+                let op = if extent.content == Content::Zeros { HomeOp::Zero } else { HomeOp::Allocate };
+                ops.push(op(extent.range.clone()));
                 extent.content = Content::ZEROS_AT_HOME;
             } else if let Some(slot) = extent.content.slot() {
                 match read.next().expect("each stored block has a result") {

@@ -92,6 +92,7 @@ pub fn read(io: &impl Io, view: &View, range: std::ops::Range<u64>) -> (Blocks, 
     }
     for Extent { range, content } in extents {
         match content {
+            Content::KeptZeros => panic!("a view shows them as zeros"),
             Content::Zeros => blocks.extend(range.map(|address| (address, Block::ZERO))),
             Content::Unreadable => refused.extend(range),
             _ => {}

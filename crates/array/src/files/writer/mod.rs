@@ -113,7 +113,7 @@ impl Writer {
         let permit = self.writes.permit(session, volume)?;
         let (action, payload) = match *change {
             Change::Write { offset, ref bytes } => (Action::Write { offset, length: bytes.len() }, &bytes[..]),
-            Change::Discard { offset, length } => (Action::Discard { offset, length }, &[][..]),
+            Change::Discard { offset, length, space } => (Action::Discard { offset, length, space }, &[][..]),
             Change::Flush => (Action::Flush, &[][..]),
         };
         let send =

@@ -1,7 +1,7 @@
 //! What the daemon and its writer process say to each other. Both are the same build of the same program.
 
 use crate::fencing::WriterId;
-use blockpool_block::VolumeId;
+use blockpool_block::{Space, VolumeId};
 use rustix::io::retry_on_intr;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
@@ -44,6 +44,7 @@ pub enum Action {
     Discard {
         offset: u64,
         length: u64,
+        space: Space,
     },
     Flush,
 }

@@ -122,6 +122,10 @@ impl Io for Draft {
         self.0.folder(op, purpose).await
     }
 
+    async fn end_of_hole(&self, volume: &Volume, start: u64) -> u64 {
+        self.0.end_of_hole(volume, start).await
+    }
+
     async fn home(&self, volume: &Volume, op: HomeOp, purpose: Purpose) -> Result<Vec<Block>, ArrayError> {
         self.0.home(volume, op, purpose).await
     }

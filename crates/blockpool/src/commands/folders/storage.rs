@@ -171,12 +171,19 @@ impl Io for Storage {
                 let bytes = blocks.iter().map(|block| &block[..]).collect::<Vec<_>>().concat();
                 array.store(volume, start * BLOCK, bytes.into()).await?;
             }
-            (HomeOp::Zero(range), Storage::Array(array)) => {
+            (HomeOp::Zero(range) | HomeOp::Allocate(range), Storage::Array(array)) => {
                 array.erase(volume, range.start * BLOCK, (range.end - range.start) * BLOCK).await?;
             }
             (HomeOp::Flush, Storage::Array(array)) => array.sync(volume).await?,
         }
         Ok(Vec::new())
+    }
+
+    /// The read that follows reports any error.
+    async fn end_of_hole(&self, volume: &Volume, start: u64) -> u64 {
+        self.next_data(volume, start * BLOCK)
+            .await
+            .map_or(start, |data| data.map_or(u64::MAX, |at| start.max(at / BLOCK)))
     }
 
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {

@@ -27,7 +27,7 @@ fn read_all(array: &MemoryArray, view: &View) -> Vec<Option<Value>> {
     let blocks = extents.iter().flat_map(|extent| extent.range.clone().map(|addr| (addr, extent.content)));
     let blocks = blocks.map(|(addr, content)| match content {
         Content::Unwritten if view.description().origin.is_some() => Some(original(addr)),
-        Content::Unwritten | Content::Zeros => Some(Block::ZERO),
+        Content::Unwritten | Content::Zeros | Content::KeptZeros => Some(Block::ZERO),
         Content::Block { .. } | Content::Adopted => stored.next().flatten(),
         Content::Unreadable => None,
     });
