@@ -21,6 +21,7 @@ import strangers as outsiders
 from content import BLOCK, CELLS, Shape, blocks_written_by, encode, image_value
 from guest import read, stray_write
 from lab import SceneFailed
+from proxmox import migrate_around
 from rig import DISKS, Stuck, copy
 
 ANY, FILES, MOUNT, SLOW = ["stand-in", "files", "mount"], ["files", "mount"], ["mount"], ["stand-in", "mount"]
@@ -61,6 +62,13 @@ def _delays(rig, count, hosts):
                 rig.crash_array()
             time.sleep(draw.uniform(0, 1))
         yield
+
+
+@episode(ANY)
+def proxmox(rig):
+    """A VM migrates by the calls of Proxmox's plug-in, while hosts, etcd and the array are delayed."""
+    rig.up()
+    asyncio.run(migrate_around(rig, lambda: _delays(rig, 2, rig.lab.hosts), rounds=6))
 
 
 def _crash(rig, hosts):

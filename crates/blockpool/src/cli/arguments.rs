@@ -94,6 +94,9 @@ pub enum Command {
     #[command(subcommand)]
     Libvirt(crate::libvirt::Command),
     /// Make and revoke the cluster's certificates
+    /// What Proxmox VE's storage plug-in calls
+    #[command(subcommand, hide = true)]
+    Proxmox(crate::proxmox::Command),
     #[command(subcommand)]
     Ca(super::certificates::CaCommand),
     /// Write the manual pages into a folder

@@ -1,11 +1,11 @@
-//! Questions that a VM manager asks about one disk. None of them moves it.
+//! Questions that a VM manager asks. None of them moves a disk.
 
 use super::Operator;
 use super::asking::choose_host;
-use anyhow::{Context, Result};
-use blockpool_block::{Attachments, DiskRecord, Token};
-use blockpool_cluster::etcd::Named;
-use blockpool_disk::{Command, Outcome};
+use anyhow::{Context, Result, bail};
+use blockpool_block::{Attachments, DiskRecord, FolderOp, FolderReply, HostId, Room, Token};
+use blockpool_cluster::etcd::{Name, Named};
+use blockpool_disk::{Command, Outcome, Tenure};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -19,6 +19,38 @@ impl Operator {
 
     pub(crate) async fn has_disk(&self, name: &str) -> Result<bool> {
         Ok(self.etcd.name(name).await?.is_some_and(|name| matches!(name.named, Named::Disk(_))))
+    }
+
+    /// Whether there is such a disk, and no deletion of it has begun.
+    pub(crate) async fn is_intact(&self, disk: &str) -> Result<bool> {
+        let Some(Name { named: Named::Disk(record), .. }) = self.find_name(disk).await? else { return Ok(false) };
+        Ok(self.heads_of(record.id).await?.newest().is_some_and(|head| head.tenure != Tenure::Deleted))
+    }
+
+    pub(crate) async fn ensure_no_writer(&self, disk: &str) -> Result<()> {
+        match self.host_with_client(&self.head(&self.disk(disk).await?).await?).await? {
+            Some(host) => bail!("disk {disk} is in use on {host}; stop its VM first"),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) async fn find_name(&self, name: &str) -> Result<Option<Name>> {
+        Ok(self.etcd.name(name).await?)
+    }
+
+    pub(crate) async fn names_from(&self, prefix: &str) -> Result<Vec<Name>> {
+        Ok(self.etcd.names_from(prefix).await?)
+    }
+
+    pub(crate) async fn id_of_host(&self, name: &str) -> Result<HostId> {
+        Ok(self.host(name).await?.id.host)
+    }
+
+    pub(crate) async fn room(&self) -> Result<Room> {
+        match self.array.folder(FolderOp::Room).await? {
+            FolderReply::Room(room) => Ok(room),
+            _ => bail!("the array has answered another question"),
+        }
     }
 
     pub(crate) async fn pinned_name_of(&self, image: &str) -> Result<String> {

@@ -1,6 +1,7 @@
 //! The `<disk>` element for a VM's XML.
 
 use crate::commands::Operator;
+use crate::manager::RECONNECT_SECONDS;
 use crate::manager::site::{Manager, Site};
 use anyhow::{Context, Result, anyhow};
 use blockpool_block::AttachmentName;
@@ -8,9 +9,6 @@ use clap::{Args, ValueEnum};
 use quick_xml::Writer;
 use std::io;
 use std::path::Path;
-
-/// For how many seconds QEMU holds requests while the daemon is away. The guest is paused after that.
-const RECONNECT_SECONDS: &str = "600";
 
 #[derive(Args)]
 pub struct DiskXml {
@@ -84,7 +82,11 @@ fn write_source(writer: &mut Writer<Vec<u8>>, export: &str, socket: &str) -> io:
     let source = writer.create_element("source").with_attributes([("protocol", "nbd"), ("name", export)]);
     source.write_inner_content(|writer| {
         writer.create_element("host").with_attributes([("transport", "unix"), ("socket", socket)]).write_empty()?;
-        writer.create_element("reconnect").with_attribute(("delay", RECONNECT_SECONDS)).write_empty().map(drop)
+        writer
+            .create_element("reconnect")
+            .with_attribute(("delay", &*RECONNECT_SECONDS.to_string()))
+            .write_empty()
+            .map(drop)
     })?;
     Ok(())
 }

@@ -5,6 +5,7 @@ use super::ledger::{Held, Step};
 use super::site::{Manager, Site};
 use crate::commands::{Handover, Operator};
 use anyhow::{Context, Result, anyhow};
+use futures::TryFutureExt;
 use futures::future::join_all;
 use std::path::Path;
 use std::time::Duration;
@@ -76,6 +77,9 @@ async fn take(operator: &Operator, step: Step, Held { disk, token }: &Held) -> R
     let taken = match step {
         Step::Detach => operator.detach(disk, *token).await,
         Step::Retire => operator.end_after_shutdown(disk, *token).await,
+        Step::Leave => {
+            operator.handover(disk, Handover::From(*token)).and_then(|()| operator.detach(disk, *token)).await
+        }
         Step::Handover => operator.handover(disk, Handover::From(*token)).await,
     };
     // Nothing is owed to a disk that has been deleted.

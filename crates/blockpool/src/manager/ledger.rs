@@ -3,7 +3,7 @@
 //! | Path | Holds |
 //! |---|---|
 //! | `running/VM/TOKEN` | The name of that attachment's disk |
-//! | `detach/TOKEN`, `retire/TOKEN`, `handover/TOKEN` | The same file once the VM has ended, until that step has succeeded |
+//! | `detach/TOKEN`, `retire/TOKEN`, `handover/TOKEN`, `leave/TOKEN` | The same file once the VM has ended, until that step has succeeded |
 //!
 //! Each change is one rename or removal, so a process that is killed leaves no half of one.
 
@@ -31,6 +31,8 @@ pub enum Step {
     /// This also resets a disk that has auto-reset.
     Retire,
     Handover,
+    /// A handover if the token is current, and a detach if it is incoming: the VM is another host's.
+    Leave,
 }
 
 impl Step {
@@ -39,6 +41,7 @@ impl Step {
             Step::Detach => "detach",
             Step::Retire => "retire",
             Step::Handover => "handover",
+            Step::Leave => "leave",
         }
     }
 }
@@ -68,7 +71,7 @@ impl Ledger {
 
     pub fn owed(&self) -> Result<Vec<(Step, Held)>> {
         let mut owed = Vec::new();
-        for step in [Step::Handover, Step::Retire, Step::Detach] {
+        for step in [Step::Handover, Step::Leave, Step::Retire, Step::Detach] {
             owed.extend(list(&self.0.join(step.word()))?.into_iter().map(|held| (step, held)));
         }
         Ok(owed)
@@ -121,7 +124,7 @@ fn make_folder_of(path: &Path) -> Result<()> {
     path.parent().map_or(Ok(()), fs::create_dir_all).with_context(|| trouble(path))
 }
 
-fn unless_missing<T>(path: &Path, result: io::Result<T>) -> Result<Option<T>> {
+pub fn unless_missing<T>(path: &Path, result: io::Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some).with_context(|| trouble(path)),

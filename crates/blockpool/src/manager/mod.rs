@@ -4,3 +4,6 @@ pub mod background;
 pub mod ending;
 pub mod ledger;
 pub mod site;
+
+/// For how many seconds QEMU holds requests while the daemon is away. They fail after that.
+pub const RECONNECT_SECONDS: u32 = 600;

@@ -19,6 +19,7 @@ pub struct Site {
 #[derive(Clone, Copy)]
 pub enum Manager {
     Libvirt,
+    Proxmox,
 }
 
 impl Manager {
@@ -26,6 +27,7 @@ impl Manager {
     pub fn word(self) -> &'static str {
         match self {
             Manager::Libvirt => "libvirt",
+            Manager::Proxmox => "proxmox",
         }
     }
 }

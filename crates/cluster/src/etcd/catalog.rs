@@ -172,6 +172,11 @@ impl Etcd {
         self.list(keys::NAMES).await?.iter().map(decode_name).collect()
     }
 
+    /// Those that begin with `prefix`, in alphabetical order.
+    pub async fn names_from(&self, prefix: &str) -> Result<Vec<Name>, EtcdError> {
+        self.list(&keys::name(prefix)).await?.iter().map(decode_name).collect()
+    }
+
     /// In alphabetical order.
     pub async fn disks(&self) -> Result<Vec<DiskRecord>, EtcdError> {
         let names = self.names().await?.into_iter();

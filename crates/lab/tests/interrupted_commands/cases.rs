@@ -40,6 +40,13 @@ pub const NOT_STOPPED: &[&str] = &[
     "init", "join", "etcd reset", "etcd run",
     // This writes one new file, which nothing uses until the command has printed its token.
     "invite",
+    // These only read, for Proxmox.
+    "proxmox call status", "proxmox call list", "proxmox call describe", "proxmox call locate", "proxmox call find-snapshot",
+    // These change the cluster only through the commands that are stopped here. A template takes two of those, and
+    // end_to_end/proxmox repeats it from between them.
+    "proxmox call activate", "proxmox call start", "proxmox call deactivate", "proxmox watch", "proxmox retry",
+    "proxmox call allocate", "proxmox call clone", "proxmox call template", "proxmox call free", "proxmox call resize",
+    "proxmox call snapshot", "proxmox call revert", "proxmox call delete-snapshot",
     // These are the daemon, which `make check` stops.
     "host", "writer",
 ];

@@ -15,8 +15,8 @@ const FOR_DEVELOPERS: [&str; 8] =
 /// Says what commands promise, and names the tests behind that.
 const ONLY_DESCRIBES: &str = "docs/guarantees.md";
 
-/// Its procedures need libvirt, and have tests of their own.
-const TESTED_ELSEWHERE: &str = "docs/libvirt.md";
+/// Their procedures need a VM manager, and have tests of their own.
+const TESTED_ELSEWHERE: [&str; 2] = ["docs/libvirt.md", "docs/proxmox.md"];
 
 /// Paths in the repository, in or below `folder`.
 fn files(folder: &str, extension: &str) -> Vec<String> {
@@ -45,7 +45,8 @@ fn describe(code: &Code) -> String {
 #[test]
 fn every_procedure_has_a_test() {
     let mut untested = String::new();
-    for page in pages().into_iter().filter(|page| ![ONLY_DESCRIBES, TESTED_ELSEWHERE].contains(&page.as_str())) {
+    for page in pages().into_iter().filter(|page| page != ONLY_DESCRIBES && !TESTED_ELSEWHERE.contains(&page.as_str()))
+    {
         for code in page::read(&page) {
             let has_test =
                 TESTED.iter().any(|(tested, headings)| *tested == page && headings.contains(&&*code.heading));

@@ -1,0 +1,93 @@
+//! What Proxmox's files say of the VMs on this node. A VM belongs to the node whose folder has its configuration.
+
+use super::volume::{VmId, Volume};
+use crate::manager::ledger::unless_missing;
+use anyhow::{Context, Result};
+use rustix::process::{Flock, FlockType, fcntl_getlk};
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+const CONFIGURATIONS: &str = "etc/pve/qemu-server";
+const RUNNING: &str = "run/qemu-server";
+
+pub struct Node(PathBuf);
+
+pub struct Configuration(String);
+
+impl Node {
+    pub fn at(root: PathBuf) -> Node {
+        Node(root)
+    }
+
+    pub fn root(&self) -> &Path {
+        &self.0
+    }
+
+    /// Fails while /etc/pve is not mounted, which must not look as if all VMs had left.
+    pub fn vms(&self) -> Result<BTreeSet<VmId>> {
+        let folder = self.0.join(CONFIGURATIONS);
+        let entries = fs::read_dir(&folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+        let entries = entries.with_context(|| format!("can't list the VMs in {}", folder.display()))?;
+        Ok(entries.iter().filter_map(|entry| entry.file_name().to_str()?.strip_suffix(".conf")?.parse().ok()).collect())
+    }
+
+    /// It is empty if the VM has left.
+    pub fn configuration(&self, vm: VmId) -> Result<Configuration> {
+        let path = self.0.join(CONFIGURATIONS).join(format!("{vm}.conf"));
+        let bytes = unless_missing(&path, fs::read(&path))?.unwrap_or_default();
+        Ok(Configuration(String::from_utf8_lossy(&bytes).into()))
+    }
+
+    /// They need not be the VM that the volume is named after.
+    pub fn users_of(&self, volume: &Volume) -> Result<Vec<VmId>> {
+        let mut users = Vec::new();
+        for vm in self.vms()? {
+            users.extend(self.configuration(vm)?.uses(volume).then_some(vm));
+        }
+        Ok(users)
+    }
+
+    pub fn monitor_of(&self, vm: VmId) -> PathBuf {
+        self.0.join(RUNNING).join(format!("{vm}.qmp"))
+    }
+
+    /// QEMU locks its PID file for as long as it lives.
+    pub fn is_running(&self, vm: VmId) -> Result<bool> {
+        let path = self.0.join(RUNNING).join(format!("{vm}.pid"));
+        let lock = File::open(&path).and_then(|file| Ok(fcntl_getlk(file, &Flock::from(FlockType::WriteLock))?));
+        Ok(unless_missing(&path, lock)?.flatten().is_some())
+    }
+}
+
+impl Configuration {
+    pub fn uses(&self, volume: &Volume) -> bool {
+        let settings = self.0.lines().filter(|line| !line.starts_with('#') && !line.starts_with("unused"));
+        let mut options = settings.filter_map(|line| line.split_once(':')).flat_map(|(_, value)| value.split(','));
+        options.any(|option| volume.has_id(option.split_once('=').map_or(option, |(_, value)| value).trim()))
+    }
+
+    pub fn is_migrating(&self) -> bool {
+        self.0.lines().any(|line| line == "lock: migrate")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_vm_uses_only_the_volumes_of_its_drives() {
+        let volume = Volume { storage: "pool".parse().unwrap(), name: "vm-7-disk-1".parse().unwrap() };
+        for (line, is_used) in [
+            ("scsi0: pool:vm-7-disk-1,size=1G", true),
+            ("virtio3: cache=none,file=pool:base-1-disk-0/vm-7-disk-1", true),
+            ("scsi0: pool:vm-7-disk-10", false),
+            ("scsi0: spool:vm-7-disk-1", false),
+            ("unused0: pool:vm-7-disk-1", false),
+            ("#was: pool:vm-7-disk-1", false),
+        ] {
+            assert_eq!(Configuration(format!("cores: 2\n{line}\n")).uses(&volume), is_used, "{line}");
+        }
+    }
+}

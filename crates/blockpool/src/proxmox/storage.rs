@@ -1,0 +1,200 @@
+//! Listing, making, changing and freeing a storage's volumes.
+
+use super::volume::{Kind, StorageId, VmId, VolumeName};
+use crate::commands::{CloneSource, FromDisk, IfAttached, Layout, NameReuse, Operator, Overlays};
+use anyhow::{Context, Result, ensure};
+use blockpool_cluster::etcd::{Fate, Name, Named};
+use clap::Subcommand;
+use serde::Serialize;
+use serde_json::{Value, json};
+
+#[derive(Subcommand)]
+pub enum Call {
+    /// The array's space
+    Status,
+    List {
+        owner: Option<VmId>,
+    },
+    Describe {
+        volume: VolumeName,
+    },
+    Allocate {
+        owner: VmId,
+        format: String,
+        size_bytes: u64,
+        volume: Option<VolumeName>,
+    },
+    /// Make a linked clone
+    Clone {
+        template: VolumeName,
+        owner: VmId,
+    },
+    /// Turn a VM's volume into a template's
+    Template {
+        volume: VolumeName,
+    },
+    Free {
+        volume: VolumeName,
+    },
+    Snapshot {
+        volume: VolumeName,
+        snapshot: String,
+    },
+    Revert {
+        volume: VolumeName,
+        snapshot: String,
+    },
+    /// Fail unless the volume has that snapshot
+    FindSnapshot {
+        volume: VolumeName,
+        snapshot: String,
+    },
+    DeleteSnapshot {
+        volume: VolumeName,
+        snapshot: String,
+    },
+}
+
+pub struct Storage {
+    operator: Operator,
+    id: StorageId,
+}
+
+/// With the keys of Proxmox's `list_images`.
+#[derive(Serialize)]
+struct Row {
+    volid: String,
+    vmid: VmId,
+    size: u64,
+    format: &'static str,
+    parent: Option<String>,
+}
+
+impl Storage {
+    pub fn new(operator: Operator, id: StorageId) -> Storage {
+        // Proxmox gives a destroyed VM's number to the next. It opens no disk by its plain name, and makes no overlays.
+        Storage { operator: operator.with_name_reuse(NameReuse::Allow), id }
+    }
+
+    pub async fn answer(&self, call: Call) -> Result<Value> {
+        let operator = &self.operator;
+        match call {
+            Call::Status => {
+                let room = operator.room().await?;
+                return Ok(json!({ "total": room.total_bytes, "free": room.free_bytes }));
+            }
+            Call::List { owner } => {
+                return Ok(json!(Vec::from_iter(self.names(owner).await?.iter().filter_map(|name| self.row(name)))));
+            }
+            Call::Describe { volume } => {
+                let missing = || format!("there is no volume {}:{volume}", self.id);
+                return Ok(json!(self.find(&volume).await?.with_context(missing)?));
+            }
+            Call::Allocate { owner, format, size_bytes, volume } => {
+                ensure!(format == "raw", "blockpool's volumes are raw, and not {format:?}");
+                return Ok(json!(self.allocate(owner, size_bytes, volume).await?.to_string()));
+            }
+            Call::Clone { template, owner } => {
+                let name = self.free_name(owner).await?;
+                let clone = [(self.stored(&name), self.stored(&template))];
+                operator.clone_disks(&clone, Layout::Layered, CloneSource::Checked).await?;
+                return Ok(json!(format!("{template}/{name}")));
+            }
+            Call::Template { volume } => return Ok(json!(self.make_template(&volume).await?.to_string())),
+            Call::Free { volume } => self.free(&volume).await?,
+            Call::Snapshot { volume, snapshot } => operator.take_snapshot(&self.stored(&volume), &snapshot).await?,
+            Call::Revert { volume, snapshot } => {
+                operator.revert_disk(&self.stored(&volume), &snapshot, IfAttached::Proceed).await?;
+            }
+            Call::FindSnapshot { volume, snapshot } => {
+                let all = operator.list_snapshots(&self.stored(&volume)).await?;
+                ensure!(all.iter().any(|it| it.name == snapshot), "volume {volume} has no snapshot {snapshot:?}");
+            }
+            Call::DeleteSnapshot { volume, snapshot } => {
+                operator.delete_snapshot(&self.stored(&volume), &snapshot).await?;
+            }
+        }
+        Ok(Value::Null)
+    }
+
+    async fn allocate(&self, owner: VmId, size_bytes: u64, name: Option<VolumeName>) -> Result<VolumeName> {
+        let name = match name {
+            Some(name) => name,
+            None => self.free_name(owner).await?,
+        };
+        ensure!((name.kind, name.owner) == (Kind::Disk, owner), "the name {name} must begin with vm-{owner}-");
+        let twin = name.as_kind(Kind::Template);
+        ensure!(self.find(&twin).await?.is_none(), "there is a volume {twin}; choose another name than {name}");
+        self.operator.create_disk(&self.stored(&name), size_bytes, Layout::Layered).await.map(|()| name)
+    }
+
+    /// The disk goes only once the image is whole, so one of them always has the data.
+    async fn make_template(&self, name: &VolumeName) -> Result<VolumeName> {
+        ensure!(name.kind == Kind::Disk, "{name} is a template's volume already");
+        let (disk, template) = (self.stored(name), name.as_kind(Kind::Template));
+        if self.find(&template).await?.is_none() {
+            self.operator.ensure_no_writer(&disk).await?;
+            let from = FromDisk { disk, snapshot: None, tolerance: Default::default() };
+            self.operator.create_image(&self.stored(&template), &from).await?;
+        } else {
+            // Its VM may have run since.
+            ensure!(
+                !self.operator.is_intact(&disk).await?,
+                "an interrupted run has left {template}, which may be older than {name}; remove it with \
+                 `pvesm free {}:{template}`, and run this again",
+                self.id
+            );
+        }
+        self.free(name).await.map(|()| template)
+    }
+
+    /// Proxmox leaves volumes active that no VM uses, so only a client keeps a disk from being freed.
+    async fn free(&self, name: &VolumeName) -> Result<()> {
+        let stored = self.stored(name);
+        match name.kind {
+            _ if self.operator.find_name(&stored).await?.is_none() => Ok(()),
+            Kind::Disk => self.operator.delete_disks(&[stored], IfAttached::Proceed).await,
+            Kind::Template => self.operator.remove_image(&stored, Fate::Deleted, Overlays::Protect).await,
+        }
+    }
+
+    /// It passes over names that are half made, and over those of the VM's templates.
+    async fn free_name(&self, owner: VmId) -> Result<VolumeName> {
+        let names = self.names(Some(owner)).await?;
+        let taken = Vec::from_iter(names.iter().filter_map(|it| Some(self.id.name_of(&it.name)?.as_kind(Kind::Disk))));
+        let mut candidates = (0..=taken.len()).map(|number| VolumeName::numbered(owner, number));
+        Ok(candidates.find(|name| !taken.contains(name)).expect("there are more candidates than names"))
+    }
+
+    async fn names(&self, owner: Option<VmId>) -> Result<Vec<Name>> {
+        let (operator, id) = (&self.operator, &self.id);
+        let Some(owner) = owner else { return operator.names_from(&format!("{id}.")).await };
+        let mut names = operator.names_from(&format!("{id}.base-{owner}-")).await?;
+        names.extend(operator.names_from(&format!("{id}.vm-{owner}-")).await?);
+        Ok(names)
+    }
+
+    async fn find(&self, name: &VolumeName) -> Result<Option<Row>> {
+        Ok(self.operator.find_name(&self.stored(name)).await?.and_then(|found| self.row(&found)))
+    }
+
+    fn row(&self, found: &Name) -> Option<Row> {
+        let name = self.id.name_of(&found.name)?;
+        let (size, origin) = match (&found.named, name.kind) {
+            (Named::Disk(disk), Kind::Disk) => (disk.size_bytes, disk.origin.as_ref()),
+            (Named::Image(image), Kind::Template) => (image.volume.size_bytes, None),
+            _ => return None,
+        };
+        let parent = origin.and_then(|image| self.id.name_of(&image.volume.name));
+        let parent = parent.filter(|parent| parent.kind == Kind::Template).map(|parent| parent.to_string());
+        let volid = match &parent {
+            Some(parent) => format!("{}:{parent}/{name}", self.id),
+            None => format!("{}:{name}", self.id),
+        };
+        Some(Row { volid, vmid: name.owner, size, format: "raw", parent })
+    }
+
+    fn stored(&self, name: &VolumeName) -> String {
+        self.id.volume(name.clone()).stored()
+    }
+}
