@@ -35,7 +35,7 @@ impl Surveys {
         }
         let page = PageId { image: image.id, number: PageId::of(image.id, range.start).0.number / ENTRIES * ENTRIES };
         let waiting = self.waiting.entry(page).or_insert_with(|| {
-            self.index.request(services, image, page, true);
+            self.index.request(services, image, page);
             Vec::new()
         });
         waiting.push((tag, range));
