@@ -95,6 +95,10 @@ pub struct HostConfig {
     /// Off, this host's read cache is its own.
     #[serde(default = "yes")]
     pub sharing: bool,
+    /// Off, this host loads no image before a guest or the operator asks. The same on every host, since the first one
+    /// of a cell tells the others of the images.
+    #[serde(default = "yes")]
+    pub prewarm: bool,
     /// A setting of 0.1.0 that has no effect. It draws a warning and no error, so that an upgraded host still starts.
     ///
     /// Never turn it on. Polling cut a storm's median wait from about 0.9 s to 0.65 s, but left the p99 as it was and

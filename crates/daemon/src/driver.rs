@@ -313,6 +313,7 @@ impl Driver {
                 _ = operator.send(());
             }
             Event::HasClient(token, operator) => drop(operator.send(self.clients.has_client(token))),
+            Event::Images(images) => self.tell_host(Input::Images(images)),
             Event::Warm(image, operator) => {
                 self.tell_host(Input::Warm(image));
                 _ = operator.send(());

@@ -22,6 +22,7 @@ mod former_owners;
 mod handshakes;
 mod heap;
 mod home_locks;
+mod image_list;
 mod keeper;
 mod lifecycle;
 mod lingering;

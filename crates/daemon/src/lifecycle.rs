@@ -14,7 +14,7 @@ use super::listeners::Listeners;
 use super::mailbox::{Event, Mailbox};
 use super::recovery::Presence;
 use super::sweeper::{Stranded, Sweeper};
-use super::{managed, metrics, name, process, revocations};
+use super::{image_list, managed, metrics, name, process, revocations};
 use anyhow::anyhow;
 use blockpool_array::notices::{Daemon, Notices};
 use blockpool_array::{Array, ArrayConfig, Error as ArrayFailure};
@@ -91,6 +91,9 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
         mailbox: mailbox.clone(),
     };
     tokio::spawn(sweeper.run(membership.members()));
+    if host.prewarm {
+        tokio::spawn(image_list::follow(me, etcd.clone(), membership.members(), mailbox.clone()));
+    }
     let catalog =
         Catalog::new(etcd.clone(), mailbox.clone(), me.host, matches!(config.array, ArrayConfig::Files { .. }));
     let handshakes = Handshakes {
@@ -144,6 +147,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
         replicas,
         memory_bytes,
         sharing,
+        prewarm: host.prewarm,
         seed: rand::random(),
         time_of_day,
         log_interval: config.redo.interval,

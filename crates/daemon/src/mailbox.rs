@@ -46,6 +46,7 @@ pub enum Event {
     HasClient(Token, oneshot::Sender<bool>),
     HangUp(Token, oneshot::Sender<()>),
     FirstBlock(DiskId, Box<Head>, BlockAsker),
+    Images(Vec<Image>),
     Warm(Image, oneshot::Sender<()>),
     ImageChecked(Image, oneshot::Sender<()>),
     Holds(Vec<Fingerprint>, oneshot::Sender<Vec<bool>>),

@@ -1,9 +1,10 @@
 //! The deduplicated read cache that hosts share. No I/O: events go in by `handle_*`, actions come out by `poll_*`.
 //!
-//! [`Pool`] only connects four parts. Each uses only those that are listed below it.
+//! [`Pool`] only connects five parts. Each uses only those that are listed below it.
 //!
 //! | folder | subject | a bug there causes |
 //! |---|---|---|
+//! | `prewarm` | filling an idle pool with whole images | slow reads |
 //! | `prefetch` | which blocks to fetch before a guest asks for them | slow reads |
 //! | `image` | from an address in an image to its block: maps, homes, reads in flight | **wrong data** |
 //! | `directory` | from a fingerprint to the host that has the block | slow reads, given one check in `lookup` |
@@ -23,6 +24,7 @@ mod message;
 mod page;
 mod pool;
 mod prefetch;
+mod prewarm;
 mod services;
 mod stats;
 pub mod testbed;

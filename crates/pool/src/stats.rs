@@ -21,6 +21,10 @@ pub struct Stats {
     /// Blocks that this host got from others before any of its guests asked for them.
     pub blocks_prefetched_from_hosts: u64,
     pub blocks_prefetched_from_hosts_used: u64,
+    /// Blocks that prewarming has brought to this host, from the array or from other hosts.
+    pub blocks_prewarmed: u64,
+    /// How many images the last round of prewarming was for. It is 0 during a round.
+    pub images_prewarmed: u64,
     pub boot_traces_saved: u64,
     pub index_blocks_read: u64,
     /// Blocks of indexes that were missing or damaged, each time that one had to be rebuilt.

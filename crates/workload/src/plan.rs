@@ -12,6 +12,9 @@ use crate::persistent::Day;
 use crate::servers::Server;
 use crate::trace::Trace;
 
+/// For how long the hosts have been up before a storm that starts *overnight*.
+pub const NIGHT: Duration = Duration::from_secs(15 * 60);
+
 /// One stretch of load. Times count from a start that all generators share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {

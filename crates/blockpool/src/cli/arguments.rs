@@ -33,6 +33,7 @@ pub enum Command {
     Setup(crate::setup::Command),
     /// Run the daemon, one per hypervisor
     ///
+    /// While the array is idle it loads the images into the pool, unless host.prewarm is false.
     /// On SIGTERM it hands all that it holds to other hosts or to the array, and then ends.
     Host,
     /// Make the writes of the daemon that starts this

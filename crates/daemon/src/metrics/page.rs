@@ -104,6 +104,10 @@ impl Snapshot {
         page.counter("index_blocks_unusable", help, pool.index_blocks_unusable)?;
         let help = "Blocks from images' volumes that didn't match their index, and were not served";
         page.counter("image_blocks_mismatched", help, pool.image_blocks_mismatched)?;
+        let help = "Images' content that was brought to this host while the pool was idle";
+        page.counter("prewarmed_bytes", help, pool.blocks_prewarmed * BLOCK_BYTES as u64)?;
+        let help = "Images of which this host has loaded all that it can, or 0 while it is loading";
+        page.gauge("prewarmed_images", help, pool.images_prewarmed as f64)?;
         page.counter("boot_traces_saved", "Times that this host saved an image's boot trace", pool.boot_traces_saved)?;
         page.counter("pool_requests_served", "Directory and fetch requests of other hosts", pool.requests_served)?;
         page.counter(

@@ -50,6 +50,9 @@ pub struct Up {
     /// Keep each host's read cache to itself
     #[arg(long)]
     no_sharing: bool,
+    /// Let the hosts load images by themselves, as they do outside the lab
+    #[arg(long)]
+    prewarm: bool,
     /// Put each process in a network namespace, so that it can be cut off (needs root)
     #[arg(long)]
     namespaces: bool,
@@ -79,6 +82,7 @@ impl Up {
             etcd_members: self.etcd_members,
             failure_domains: self.failure_domains,
             sharing: !self.no_sharing,
+            prewarm: self.prewarm,
             namespaces: self.namespaces,
             settings: self.settings,
             programs: self.programs,

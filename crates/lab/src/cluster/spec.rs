@@ -22,6 +22,10 @@ pub struct LabSpec {
     pub failure_domains: Option<usize>,
     /// Off, each host's read cache is its own.
     pub sharing: bool,
+    /// The hosts load images by themselves, as they do outside the lab (journal/prewarming.md). It is off so that a new
+    /// lab is cold, and its array is read only for its clients. Turn it on to see the product as it is installed.
+    #[serde(default)]
+    pub prewarm: bool,
     /// Each process in a network namespace, so that it can be cut off. Needs root.
     pub namespaces: bool,
     /// Lines of TOML such as `host.sharing=false`, laid over every host's configuration.
@@ -67,6 +71,7 @@ impl Default for LabSpec {
             etcd_members: 1,
             failure_domains: None,
             sharing: true,
+            prewarm: false,
             namespaces: false,
             settings: Vec::new(),
             programs: None,

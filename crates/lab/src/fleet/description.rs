@@ -80,7 +80,7 @@ impl Description {
     }
 
     pub fn earlier_desktops(&self) -> Result<Vec<Assignment>> {
-        start::earlier_storm(&self.setup).context("a cold start has no earlier storm; leave out --earlier")
+        start::earlier_storm(&self.setup).context("this start has no earlier storm; leave out --earlier")
     }
 
     pub fn findings(&self, seen: &Observation) -> Findings {

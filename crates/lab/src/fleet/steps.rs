@@ -15,7 +15,7 @@ use crate::desktops::{Assignment, Outcome, Plan};
 use crate::json_file;
 use crate::scenario::generators::{Generators, ledgers};
 use crate::scenario::progress::progress_bar;
-use crate::scenario::start::ArrayReads;
+use crate::scenario::start::{ArrayReads, pass_night};
 use crate::scenario::volumes::Volumes;
 use crate::scenario::watch::{Readings, Watch};
 use crate::scenario::{LEAD, Observation, Report, Start, figures};
@@ -125,7 +125,8 @@ impl Machine {
     }
 
     fn ensure_earlier_storm_is_over(&self) -> Result<()> {
-        let is_over = self.description.setup.conditions.start == Start::Cold || self.work.join(EARLIER_STORM).exists();
+        let is_over =
+            !self.description.setup.conditions.start.has_earlier_storm() || self.work.join(EARLIER_STORM).exists();
         ensure!(
             is_over,
             "this start needs an earlier storm; run `fleet prepare` and `fleet play` with --earlier first"
@@ -160,11 +161,12 @@ pub fn prepare(dir: &Path, earlier: bool) -> Result<()> {
     }
     machine.ensure_earlier_storm_is_over()?;
     match setup.conditions.start {
-        Start::Cold => volumes.create_images(setup)?,
+        Start::Cold | Start::Overnight => volumes.create_images(setup)?,
         Start::Rollout => volumes.create_new_versions(setup)?,
         Start::Warm | Start::Restart => {}
     }
-    volumes.create_disks(&machine.description.desktops()?)
+    volumes.create_disks(&machine.description.desktops()?)?;
+    if setup.conditions.start == Start::Overnight { pass_night(&machine.lab) } else { Ok(()) }
 }
 
 pub fn play(play: &Play) -> Result<()> {

@@ -61,7 +61,7 @@ impl Setup {
     /// Refuses options that the scenario has no use for.
     pub fn check(&self) -> Result<()> {
         let Conditions { start, vary, earlier_desktops } = self.conditions;
-        ensure!(start != Start::Cold || earlier_desktops.is_none(), "a cold start has no earlier storm to shorten");
+        ensure!(start.has_earlier_storm() || earlier_desktops.is_none(), "this start has no earlier storm to shorten");
         ensure!(self.scenario.is_storm() || start == Start::Cold && !vary, "--start and --vary are only for storms");
         ensure!(self.against != Rival::Array || start == Start::Cold, "the bare array always starts cold");
         Ok(())
@@ -77,6 +77,7 @@ impl Setup {
             array,
             backend: self.backend,
             sharing: self.against != Rival::PerHost,
+            prewarm: self.conditions.start == Start::Overnight,
             namespaces: matches!(self.scenario, Scenario::StormCut | Scenario::Isolation),
             settings: self.settings.clone(),
             programs: self.programs.clone(),

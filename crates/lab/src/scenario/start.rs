@@ -1,9 +1,10 @@
 //! What has happened before a storm, and how alike its desktops are.
 
 use std::collections::BTreeSet;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use blockpool_workload::plan::NIGHT;
 use serde::{Deserialize, Serialize};
 
 use super::progress::spinner;
@@ -20,12 +21,20 @@ pub enum Start {
     /// Nothing: the hosts are new, and no desktop has ever booted
     #[default]
     Cold,
+    /// The hosts have prewarmed for up to 15 minutes, and no desktop has ever booted
+    Overnight,
     /// A storm and a drain
     Warm,
     /// A storm and a drain, and then every host has lost its memory
     Restart,
     /// A storm and a drain, and the desktops are then cloned from new versions of the images
     Rollout,
+}
+
+impl Start {
+    pub fn has_earlier_storm(self) -> bool {
+        !matches!(self, Start::Cold | Start::Overnight)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, clap::Args)]
@@ -43,18 +52,18 @@ pub struct Conditions {
     pub earlier_desktops: Option<usize>,
 }
 
-/// The storm from which the cluster may learn, unless the start is cold.
+/// The storm from which the cluster may learn, if the start has one.
 pub fn earlier_storm(setup: &Setup) -> Option<Vec<Assignment>> {
-    let mut desktops = (setup.conditions.start != Start::Cold).then(|| desktops(setup, setup.scale.trace))?;
+    let mut desktops = setup.conditions.start.has_earlier_storm().then(|| desktops(setup, setup.scale.trace))?;
     desktops.truncate(setup.conditions.earlier_desktops.unwrap_or(usize::MAX));
     Some(desktops)
 }
 
 /// After an earlier storm these are new clones, each on another host than the desktop whose place it takes, and the
-/// first powers on at once. So all starts but the cold one have the same desktops, whose waits can be compared.
+/// first powers on at once. So all such starts have the same desktops, whose waits can be compared.
 pub fn measured_storm(setup: &Setup) -> Vec<Assignment> {
     let (start, scale, desktops) = (setup.conditions.start, &setup.scale, desktops(setup, measured_trace(setup)));
-    if start == Start::Cold {
+    if !start.has_earlier_storm() {
         return desktops;
     }
     let first_power_on = desktops.iter().map(|desktop| desktop.power_on).min().unwrap_or_default();
@@ -70,7 +79,7 @@ pub fn measured_storm(setup: &Setup) -> Vec<Assignment> {
 
 /// Where two boots were recorded, the one that is measured isn't the one that was learned from.
 pub fn measured_trace(setup: &Setup) -> Trace {
-    let is_plain = setup.conditions.start == Start::Cold && !setup.conditions.vary;
+    let is_plain = !setup.conditions.start.has_earlier_storm() && !setup.conditions.vary;
     if is_plain { setup.scale.trace } else { setup.scale.trace.again() }
 }
 
@@ -109,6 +118,18 @@ impl ArrayReads {
     }
 }
 
+/// The night is cut short once no host has more to load, as with a build that doesn't prewarm.
+pub fn pass_night(lab: &Lab) -> Result<()> {
+    let (_bar, began) = (spinner("the hosts prewarm"), Instant::now());
+    for host in (0..lab.spec().hosts).map(Node::Host) {
+        let is_short = |(_, images): (&str, f64)| images < IMAGES.into();
+        while began.elapsed() < NIGHT && lab.metrics(host)?.series("blockpool_prewarmed_images").any(is_short) {
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+    Ok(())
+}
+
 /// Brings the start about, and then plays the measured storm while `meddle` does what it likes.
 pub(super) fn play_storm<T: Send>(
     rig: &Rig,
@@ -116,7 +137,7 @@ pub(super) fn play_storm<T: Send>(
     meddle: impl FnOnce(Instant) -> Result<T> + Send,
 ) -> Result<(Observation, T)> {
     let (setup, start) = (rig.setup, rig.setup.conditions.start);
-    let mut read_by_earlier_storm = None;
+    let mut read_by_earlier_storm = (start == Start::Overnight).then(ArrayReads::default);
     if let Some(desktops) = earlier_storm(setup) {
         rig.create_disks(&desktops)?;
         rig.play("the earlier storm", desktops, Then::Drain)?;
@@ -134,6 +155,9 @@ pub(super) fn play_storm<T: Send>(
         let _bar = spinner("restarting all hosts");
         rig.lab.kill_all_hosts()?;
         rig.lab.start_all_hosts()?;
+    }
+    if start == Start::Overnight {
+        pass_night(rig.lab)?;
     }
     let read_by_now = ArrayReads::so_far(rig.lab)?;
     let read_early = read_by_earlier_storm.map(|by_then| read_by_now.since(by_then)).unwrap_or_default();

@@ -43,6 +43,7 @@ mod old_names;
 mod outages;
 mod package;
 mod power_cuts;
+mod prewarming;
 mod proxmox;
 mod records;
 mod recovery;

@@ -429,6 +429,7 @@ impl<A> Site<A> {
             // The daemon keeps this share for its own buffers.
             memory_bytes: self.setup.memory_bytes - self.setup.memory_bytes / 32,
             sharing: true,
+            prewarm: true,
             seed: self.random.next_u64(),
             time_of_day: Duration::from_nanos(self.now + 100 * SECOND),
             log_interval: blockpool_disk::USUAL_LOG_INTERVAL,

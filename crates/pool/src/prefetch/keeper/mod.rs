@@ -9,11 +9,11 @@ mod storage;
 use crate::boot_trace::{MAX_STEPS, Step, by_page};
 use crate::io::Io;
 use crate::members::Members;
-use crate::message::{AskTrace, MAX_STRETCH_STEPS, Message, NEAR_STEPS, Report, Stretch};
+use crate::message::{AskTrace, MAX_BOOT_PAGES, MAX_STRETCH_STEPS, Message, NEAR_STEPS, Report, Stretch};
 use crate::page::Mask;
-use blockpool_block::{ArrayResult, BLOCK_BYTES, Image, ImageId, Incarnation, Set, Time};
+use blockpool_block::{ArrayResult, BLOCK_BYTES, Image, ImageId, Incarnation, Map, Set, Time};
 use boots::Boots;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use storage::Storage;
 
@@ -45,6 +45,8 @@ struct Kept {
     last_used: Time,
     /// The whole trace is to be loaded, once it has been read from the array.
     wants_warming: bool,
+    /// The homes that are to be told their pages of the trace then.
+    boot_askers: BTreeSet<Incarnation>,
 }
 
 pub struct Keeper {
@@ -117,6 +119,13 @@ impl Keeper {
         self.make_way();
     }
 
+    pub fn handle_ask_boot(&mut self, io: &mut Io, members: &Members, from: Incarnation, image: &Image) {
+        let kept = self.open(io, image);
+        kept.boot_askers.insert(from);
+        kept.warm_if_wanted(io, members);
+        self.make_way();
+    }
+
     pub fn handle_array(&mut self, io: &mut Io, members: &Members, tag: u64, result: ArrayResult) {
         let Some(kept) = self.images.values_mut().find(|kept| kept.storage.awaits(tag)) else { return };
         if let Some(saved) = kept.storage.handle_array(io, result) {
@@ -144,6 +153,7 @@ impl Keeper {
             last_followed: io.now(),
             last_used: io.now(),
             wants_warming: false,
+            boot_askers: BTreeSet::new(),
         });
         // An image may have been given an index since.
         (kept.image, kept.last_used) = (image.clone(), io.now());
@@ -180,10 +190,30 @@ impl Kept {
     }
 
     fn warm_if_wanted(&mut self, io: &mut Io, members: &Members) {
-        if self.wants_warming && !self.storage.is_loading() {
-            self.wants_warming = false;
+        if self.storage.is_loading() {
+            return;
+        }
+        if std::mem::take(&mut self.wants_warming) {
             preload(io, members, &self.image, self.boots.trace());
         }
+        for home in std::mem::take(&mut self.boot_askers) {
+            io.send(home, Message::Boot { image: self.image.id, pages: self.pages_of(members, home) });
+        }
+    }
+
+    /// Each of this home's pages that the trace has, once.
+    fn pages_of(&self, members: &Members, home: Incarnation) -> Vec<(u64, Mask)> {
+        let (mut pages, mut places) = (Vec::new(), Map::default());
+        let steps = self.boots.trace().iter().map(|step| step.place(self.image.id));
+        for (page, mask) in steps.filter(|(page, _)| members.directory().owner(page.key()) == home) {
+            let place = *places.entry(page.number).or_insert(pages.len());
+            match pages.get_mut(place) {
+                Some((_, all)) => *all |= mask,
+                None => pages.push((page.number, mask)),
+            }
+        }
+        pages.truncate(MAX_BOOT_PAGES);
+        pages
     }
 }
 

@@ -26,6 +26,7 @@ impl World {
             replicas: plan.replicas,
             memory_bytes: plan.memory_bytes,
             sharing: plan.sharing,
+            prewarm: true,
             log_interval: plan.log_interval,
             seed: self.dice.0.next_u64(),
             time_of_day: self.now.since(Time::default()),

@@ -34,6 +34,10 @@ impl World {
             let preload = blockpool_pool::Message::Preload { image: image.clone(), pages: vec![(start / ENTRIES, !0)] };
             self.give(host, Input::Message { from: host, message: Message::Pool(preload) });
         }
+        if connection.0.is_multiple_of(4) {
+            let images = self.images[..=number].iter().map(|image| image.record.clone()).collect();
+            self.give(host, Input::Images(images));
+        }
         let (offset, length) = (start * BLOCK_BYTES as u64, (range.end - start) as u32 * BLOCK_BYTES as u32);
         self.give(host, Input::Connect { connection, export: Export::Image(image) });
         let (id, at) = (RequestId { connection, cookie: 0 }, self.now + self.dice.millis(0.02, 100.0));

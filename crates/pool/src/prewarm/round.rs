@@ -1,0 +1,98 @@
+//! The order of one round of prewarming: every image's boot, then every index, and then all content.
+
+use crate::index::Layout;
+use crate::page::Mask;
+use blockpool_block::{Image, ImageId};
+use std::collections::VecDeque;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Task {
+    /// The image is gone, so the page's blocks are to make way for others.
+    Release {
+        page: u64,
+    },
+    /// Ask the keeper which of this host's blocks the image's boot reads.
+    AskBoot,
+    Piece {
+        page: u64,
+    },
+    Blocks {
+        page: u64,
+        mask: Mask,
+    },
+}
+
+/// Goes through the pages of some images. They take turns, so that all get a share of a pool that is too small.
+struct Pass(VecDeque<(Image, u64)>);
+
+impl Pass {
+    fn over(images: &[Image]) -> Pass {
+        Pass(images.iter().map(|image| (image.clone(), 0)).collect())
+    }
+
+    fn next(&mut self, task: fn(u64) -> Task) -> Option<(Image, Task)> {
+        let (image, page) = self.0.pop_front()?;
+        if page + 1 < Layout::of(&image.volume).pages() {
+            self.0.push_back((image.clone(), page + 1));
+        }
+        Some((image, task(page)))
+    }
+}
+
+pub struct Round {
+    /// Comes before all else.
+    repeated: Option<(Image, Task)>,
+    gone: Pass,
+    boot: Option<(Image, VecDeque<(u64, Mask)>)>,
+    unasked: Vec<Image>,
+    pieces: Pass,
+    content: Pass,
+}
+
+impl Round {
+    pub fn new(images: &[Image], gone: &[Image]) -> Round {
+        let [gone, pieces, content] = [gone, images, images].map(Pass::over);
+        Round { repeated: None, gone, boot: None, unasked: images.into(), pieces, content }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.boot.as_ref().map_or(0, |(_, pages)| pages.capacity() * size_of::<(u64, Mask)>())
+    }
+
+    pub fn next(&mut self) -> Option<(Image, Task)> {
+        (self.repeated.take())
+            .or_else(|| self.gone.next(|page| Task::Release { page }))
+            .or_else(|| self.next_of_boot())
+            .or_else(|| Some((self.unasked.pop()?, Task::AskBoot)))
+            .or_else(|| self.pieces.next(|page| Task::Piece { page }))
+            .or_else(|| self.content.next(|page| Task::Blocks { page, mask: Mask::MAX }))
+    }
+
+    fn next_of_boot(&mut self) -> Option<(Image, Task)> {
+        self.boot.take_if(|(_, pages)| pages.is_empty());
+        let (image, pages) = self.boot.as_mut()?;
+        pages.pop_front().map(|(page, mask)| (image.clone(), Task::Blocks { page, mask }))
+    }
+
+    pub fn repeat(&mut self, image: Image, task: Task) {
+        self.repeated = Some((image, task));
+    }
+
+    pub fn add_boot(&mut self, image: Image, pages: Vec<(u64, Mask)>) {
+        self.boot = Some((image, pages.into()));
+    }
+
+    /// The images that have not been released to their ends.
+    pub fn unreleased(&self) -> impl Iterator<Item = &Image> {
+        self.gone.0.iter().map(|(image, _)| image)
+    }
+
+    pub fn skip_pieces(&mut self) {
+        self.pieces.0.clear();
+    }
+
+    pub fn skip_image(&mut self, id: ImageId) {
+        self.boot.take_if(|(image, _)| image.id == id);
+        [&mut self.pieces, &mut self.content].into_iter().for_each(|pass| pass.0.retain(|(image, _)| image.id != id));
+    }
+}
