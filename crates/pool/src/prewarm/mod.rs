@@ -50,6 +50,8 @@ enum State {
 struct Wait {
     image: Image,
     since: Time,
+    /// Of its reads of the array. The others may only have queued behind the first.
+    least_delay: Option<Duration>,
     what: Awaited,
 }
 
@@ -156,7 +158,8 @@ impl Prewarmer {
 
     /// If a wait has just ended: how long to rest.
     fn end_wait(&mut self, services: &mut Services, images: &Images) -> Option<Duration> {
-        let State::Waiting(Wait { image, since, what }) = &self.state else { return None };
+        let State::Waiting(Wait { image, since, least_delay, what }) = &mut self.state else { return None };
+        *least_delay = images.array_reads().queue_delay_since(*since).into_iter().chain(*least_delay).min();
         let is_pending = match *what {
             Awaited::Boot => true,
             Awaited::Piece(page, _) => images.awaits_piece(page),
@@ -181,8 +184,8 @@ impl Prewarmer {
         if has_failed {
             self.round.skip_image(image.id);
         }
-        let (delay, hosts) = (images.array_reads().queue_delay_since(*since), services.members.homes().len());
-        Some(delay.map_or(Duration::ZERO, |delay| self.pace.rest_after(ops, delay, hosts)))
+        let hosts = services.members.homes().len();
+        Some(least_delay.map_or(Duration::ZERO, |delay| self.pace.rest_after(ops, delay, hosts)))
     }
 
     /// Goes through tasks until one has to be waited for.
@@ -203,7 +206,7 @@ impl Prewarmer {
                 task
             else {
                 services.io.send(services.members.keeper_of(image.id), Message::AskBoot { image: image.clone() });
-                return State::Waiting(Wait { image, since: now, what: Awaited::Boot });
+                return State::Waiting(Wait { image, since: now, least_delay: None, what: Awaited::Boot });
             };
             // A host that is passed by for a while keeps its pages here.
             let page = PageId { image: image.id, number };
@@ -213,7 +216,7 @@ impl Prewarmer {
             if let Some(what) = self.begin(services, images, &image, page, task) {
                 let has_ended = !images.awaits_piece(page) && !images.is_loading(page);
                 if !has_ended {
-                    return State::Waiting(Wait { image, since: now, what });
+                    return State::Waiting(Wait { image, since: now, least_delay: None, what });
                 }
             }
             own_pages += 1;
