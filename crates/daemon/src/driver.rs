@@ -314,6 +314,7 @@ impl Driver {
             }
             Event::HasClient(token, operator) => drop(operator.send(self.clients.has_client(token))),
             Event::Images(images) => self.tell_host(Input::Images(images)),
+            Event::Boots(disk, operator) => drop(operator.send(self.host.boots_of(disk))),
             Event::Warm(image, operator) => {
                 self.tell_host(Input::Warm(image));
                 _ = operator.send(());

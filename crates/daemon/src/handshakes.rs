@@ -113,6 +113,7 @@ impl Handshakes {
                 self.mailbox.ask(|operator| Event::HangUp(token, operator)).await.map(|()| Answer::Noted)
             }
             Question::FirstBlock(disk) => self.first_block(disk).await.map(Answer::FirstBlock),
+            Question::Boots(disk) => self.mailbox.ask(|operator| Event::Boots(disk, operator)).await.map(Answer::Boots),
             Question::Warm(image) => {
                 self.mailbox.ask(|operator| Event::Warm(image, operator)).await.map(|()| Answer::Noted)
             }

@@ -47,6 +47,7 @@ pub enum Event {
     HangUp(Token, oneshot::Sender<()>),
     FirstBlock(DiskId, Box<Head>, BlockAsker),
     Images(Vec<Image>),
+    Boots(DiskId, oneshot::Sender<Vec<blockpool_host::DiskBoot>>),
     Warm(Image, oneshot::Sender<()>),
     ImageChecked(Image, oneshot::Sender<()>),
     Holds(Vec<Fingerprint>, oneshot::Sender<Vec<bool>>),

@@ -20,7 +20,7 @@ const SAMPLE_BLOCKS: usize = 128;
 const LEAST_SHARE: f64 = 0.6;
 const READS_IN_FLIGHT: usize = 64;
 /// The reader of a boot that was borrowed, and not recorded.
-const BORROWED: u64 = u64::MAX;
+pub(super) const BORROWED: u64 = u64::MAX;
 
 /// When to look for a lender.
 #[derive(Clone, Copy, PartialEq)]

@@ -6,6 +6,7 @@ use super::hello::{CallFor, greet};
 use crate::tls::{Credentials, Serial};
 use blockpool_block::{DiskId, DiskRecord, Fingerprint, Image, Incarnation, SessionId, Token, Volume};
 use blockpool_disk::{Command, CommandError, Outcome};
+use blockpool_host::DiskBoot;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::io;
@@ -77,6 +78,8 @@ pub enum Question {
     Inspect(Volume),
     /// These certificates have been revoked. The answer comes once their connections are cut.
     Refuse(Vec<Serial>),
+    /// What did this disk's latest guests on this host read first?
+    Boots(DiskId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,6 +94,7 @@ pub enum Answer {
     Left,
     /// With what is wrong, in words.
     Inspected(Result<(), String>),
+    Boots(Vec<DiskBoot>),
 }
 
 type Asked = (Question, oneshot::Sender<Answer>);
@@ -158,6 +162,11 @@ impl HostClient {
     pub async fn refuse(&self, revoked: Vec<Serial>) -> io::Result<()> {
         let Answer::Noted = self.ask(Question::Refuse(revoked)).await? else { return Err(wrong_answer()) };
         Ok(())
+    }
+
+    pub async fn boots(&self, disk: DiskId) -> io::Result<Vec<DiskBoot>> {
+        let Answer::Boots(boots) = self.ask(Question::Boots(disk)).await? else { return Err(wrong_answer()) };
+        Ok(boots)
     }
 
     pub async fn image_checked(&self, image: Image) -> io::Result<()> {

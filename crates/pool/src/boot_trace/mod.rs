@@ -2,13 +2,18 @@
 //!
 //! A trace is only a hint. `prefetch` records, keeps and follows traces, and the operator's commands read and write them.
 
+mod disk_boots;
 mod file;
 mod merge;
+mod recognise;
 mod step;
 mod translate;
 
+pub(crate) use disk_boots::LONGEST_BOOT;
+pub use disk_boots::{DiskBoot, DiskBoots};
 pub use file::{Header, SLOTS, Unusable, decode, encode, slot_start};
 pub use merge::merge;
+pub use recognise::is_boot;
 pub(crate) use step::by_page;
 pub use step::{BOOTS, Boot, MAX_STEPS, Step};
 pub use translate::{Places, translate};

@@ -1,0 +1,23 @@
+//! Tells a boot from other reading.
+
+use super::Step;
+
+/// A desktop that wakes up or migrates looks like one that boots, but reads less than one part in this many.
+const LEAST_SHARE_OF_A_BOOT: usize = 4;
+/// A backup looks like one too, but all except one in this many of its reads are in the order of their addresses.
+const LEAST_SHARE_OUT_OF_ORDER: usize = 50;
+/// Fewer steps than this may be in order by chance.
+const LEAST_SCAN_STEPS: usize = 4096;
+/// A read that goes back by up to this many times its length is still in order.
+const SLACK_READS: u64 = 128;
+
+/// `usual_steps` is the length of other boots of the same content.
+pub fn is_boot(steps: &[Step], usual_steps: usize) -> bool {
+    steps.len() * LEAST_SHARE_OF_A_BOOT >= usual_steps && !is_scan(steps)
+}
+
+fn is_scan(steps: &[Step]) -> bool {
+    let goes_back = |pair: &&[Step]| pair[1].start() + SLACK_READS * u64::from(pair[0].blocks()) < pair[0].start();
+    let enough = steps.len() / LEAST_SHARE_OUT_OF_ORDER;
+    steps.len() >= LEAST_SCAN_STEPS && steps.windows(2).filter(goes_back).nth(enough).is_none()
+}
