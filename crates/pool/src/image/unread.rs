@@ -1,4 +1,4 @@
-//! Counts how much of what was prefetched is ever read. No read depends on it.
+//! Knows how much of what was prefetched is ever read. No read depends on it.
 
 use crate::page::{Mask, WINDOW_BLOCKS, windows};
 use crate::stats::Stats;
@@ -16,6 +16,10 @@ fn count_windows(mask: Mask) -> u64 {
 }
 
 impl Unread {
+    pub fn loaded_here(&self) -> Mask {
+        self.from_array
+    }
+
     pub fn add_from_array(&mut self, stats: &mut Stats, mask: Mask) {
         stats.windows_prefetched_from_array += count_windows(mask);
         self.from_array |= windows(mask);

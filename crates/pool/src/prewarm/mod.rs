@@ -26,6 +26,9 @@ const LEAST_ROOM: f64 = 0.375;
 /// it, and the odd miss of an idle desktop only slows it.
 const PUT_OFF_BY: Duration = Duration::from_millis(30);
 const MOST_PUT_OFF: Duration = Duration::from_secs(2);
+/// Once its guests have fetched this many times its memory from other hosts, a host gives the room of what is still
+/// unread back to their copies. The first boots have ended by then, and the later ones need the same blocks again.
+const RELEASE_AFTER_MEMORIES: u64 = 2;
 /// The next round loads what has failed or been evicted, or has room by then.
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(600);
 /// An image that hangs for this long is left out of the round, so that the others go on.
@@ -74,12 +77,14 @@ pub struct Prewarmer {
     pace: Pace,
     /// Guests have needed this host, so nothing begins before then.
     quiet_from: Time,
+    /// If anything has been loaded since the last release: the count of fetched blocks at which the next is due.
+    release_at: Option<u64>,
 }
 
 impl Prewarmer {
     pub fn new(store: Store) -> Prewarmer {
-        let (images, pace, quiet_from) = Default::default();
-        Prewarmer { store, images, round: Round::new(&[], &[]), state: State::Idle, pace, quiet_from }
+        let (images, pace, quiet_from, release_at) = Default::default();
+        Prewarmer { store, images, round: Round::new(&[], &[]), state: State::Idle, pace, quiet_from, release_at }
     }
 
     pub fn bytes(&self) -> usize {
@@ -95,6 +100,7 @@ impl Prewarmer {
     pub fn due(&self) -> Option<Time> {
         match &self.state {
             State::Idle => None,
+            State::Resting { until } if self.round.unreleased().next().is_some() => Some(*until),
             State::BetweenRounds { until } | State::Resting { until } => Some(self.quiet_from.max(*until)),
             State::Waiting(wait) => Some(wait.since + PATIENCE),
         }
@@ -128,6 +134,8 @@ impl Prewarmer {
         let is_gone = |old: &&Image| images.iter().all(|image| image.id != old.id);
         let gone = self.images.iter().chain(self.round.unreleased()).filter(is_gone).take(MOST_IMAGES);
         self.round = Round::new(&images, &Vec::from_iter(gone.cloned()));
+        // A new image must not be released for what guests have fetched before it came.
+        self.release_at.take_if(|_| images != self.images);
         self.images = images;
         if matches!(self.state, State::Idle | State::BetweenRounds { .. } | State::Waiting(_)) {
             self.state = State::Resting { until: now };
@@ -147,6 +155,14 @@ impl Prewarmer {
         }
         if let Some(rest) = self.end_wait(services, images) {
             self.state = State::Resting { until: now + rest };
+        }
+        let fetched = services.io.stats.blocks_from_remote + services.io.stats.blocks_prefetched_from_hosts;
+        if own_page.is_some() {
+            let memory_blocks = (self.store.capacity_bytes() / BLOCK_BYTES) as u64;
+            self.release_at.get_or_insert(fetched + RELEASE_AFTER_MEMORIES * memory_blocks);
+        }
+        if self.release_at.take_if(|count| *count <= fetched).is_some() {
+            (self.round, self.state) = (Round::new(&[], &self.images), State::Resting { until: now });
         }
         if self.due().is_some_and(|due| due <= now) {
             if matches!(self.state, State::BetweenRounds { .. }) {

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Task {
-    /// The image is gone, so the page's blocks are to make way for others.
+    /// The page's unread blocks are to make way for others.
     Release {
         page: u64,
     },
@@ -42,7 +42,7 @@ impl Pass {
 pub struct Round {
     /// Comes before all else.
     repeated: Option<(Image, Task)>,
-    gone: Pass,
+    to_release: Pass,
     boot: Option<(Image, VecDeque<(u64, Mask)>)>,
     unasked: Vec<Image>,
     pieces: Pass,
@@ -50,9 +50,9 @@ pub struct Round {
 }
 
 impl Round {
-    pub fn new(images: &[Image], gone: &[Image]) -> Round {
-        let [gone, pieces, content] = [gone, images, images].map(Pass::over);
-        Round { repeated: None, gone, boot: None, unasked: images.into(), pieces, content }
+    pub fn new(images: &[Image], to_release: &[Image]) -> Round {
+        let [to_release, pieces, content] = [to_release, images, images].map(Pass::over);
+        Round { repeated: None, to_release, boot: None, unasked: images.into(), pieces, content }
     }
 
     pub fn bytes(&self) -> usize {
@@ -61,7 +61,7 @@ impl Round {
 
     pub fn next(&mut self) -> Option<(Image, Task)> {
         (self.repeated.take())
-            .or_else(|| self.gone.next(|page| Task::Release { page }))
+            .or_else(|| self.to_release.next(|page| Task::Release { page }))
             .or_else(|| self.next_of_boot())
             .or_else(|| Some((self.unasked.pop()?, Task::AskBoot)))
             .or_else(|| self.pieces.next(|page| Task::Piece { page }))
@@ -84,7 +84,7 @@ impl Round {
 
     /// The images that have not been released to their ends.
     pub fn unreleased(&self) -> impl Iterator<Item = &Image> {
-        self.gone.0.iter().map(|(image, _)| image)
+        self.to_release.0.iter().map(|(image, _)| image)
     }
 
     pub fn skip_pieces(&mut self) {

@@ -128,3 +128,16 @@ fn many_hosts_leave_a_slow_array_without_a_long_queue() {
     // With a page of each host in the queue, a read would take 256 ms.
     assert!(waited / reads < 4 * cluster.bed.array.latency, "{waited:?} for {reads} reads");
 }
+
+#[test]
+fn what_stays_unread_makes_way_for_the_copies_that_guests_keep_fetching() {
+    let mut cluster = Cluster::new(8, 10_000);
+    let used = cluster.whole_image(0);
+    cluster.read_whole(0, &used);
+    cluster.prewarm(&[&image(1), &image(2)], 100 * SECOND);
+    let copies = |cluster: &Cluster| cluster.bed.hosts[1].pool.stats().local_copy_bytes / BLOCK_BYTES as u64;
+    cluster.read_whole(1, &used);
+    assert!(copies(&cluster) < 5500, "{}", copies(&cluster));
+    (0..20).for_each(|_| assert_eq!(cluster.read_whole(1, &used), 0));
+    assert!(copies(&cluster) > 6500, "{}", copies(&cluster));
+}
