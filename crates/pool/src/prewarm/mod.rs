@@ -113,6 +113,11 @@ impl Prewarmer {
         }
     }
 
+    /// A guest has used its disk's own blocks, and so may need the array.
+    pub fn note_guest(&mut self, now: Time) {
+        self.pace.note_guest(now);
+    }
+
     /// This host may have become the home of other pages.
     pub fn handle_new_placement(&mut self, now: Time) {
         if !self.images.is_empty() {
@@ -151,6 +156,7 @@ impl Prewarmer {
             _ => None,
         };
         if images.is_busy_beside(own_page) {
+            self.pace.note_guest(now);
             self.quiet_from = (self.quiet_from.max(now) + PUT_OFF_BY).min(now + MOST_PUT_OFF);
         }
         if let Some(rest) = self.end_wait(services, images) {
@@ -201,7 +207,7 @@ impl Prewarmer {
             self.round.skip_image(image.id);
         }
         let hosts = services.members.homes().len();
-        Some(least_delay.map_or(Duration::ZERO, |delay| self.pace.rest_after(ops, delay, hosts)))
+        Some(least_delay.map_or(Duration::ZERO, |delay| self.pace.rest_after(services.io.now(), ops, delay, hosts)))
     }
 
     /// Goes through tasks until one has to be waited for.

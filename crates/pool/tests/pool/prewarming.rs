@@ -116,17 +116,16 @@ fn it_stands_aside_while_a_guest_boots() {
 fn many_hosts_leave_a_slow_array_without_a_long_queue() {
     let mut cluster = Cluster::new(64, 1 << 14);
     cluster.bed.array.op_time = Duration::from_micros(500);
-    let mut loaded = cluster.prewarm(&[&image(0)], SECOND);
-    let (mut waited, mut reads) = (Duration::ZERO, 0);
-    while loaded < 1 << 17 {
-        waited += cluster.read(0, 3 + 10 * u64::from(reads), 0..1);
-        reads += 1;
+    (0..64).for_each(|host| cluster.bed.call(host, |pool, now| pool.keep(now, own_blocks(0..1))));
+    cluster.prewarm(&[&image(0)], SECOND);
+    let miss = |number: u64| {
         cluster.bed.run_for(SECOND / 4);
-        loaded = cluster.sum(|stats| stats.blocks_prewarmed);
-        assert!(reads < 400);
-    }
+        cluster.read(number as usize % 64, 10 + number, 0..1)
+    };
     // With a page of each host in the queue, a read would take 256 ms.
-    assert!(waited / reads < 4 * cluster.bed.array.latency, "{waited:?} for {reads} reads");
+    let mean = (0..40).map(miss).sum::<Duration>() / 40;
+    let loaded = cluster.sum(|stats| stats.blocks_prewarmed);
+    assert!(mean < 2 * cluster.bed.array.latency && loaded > 1 << 15, "{mean:?} beside {loaded} blocks");
 }
 
 #[test]
