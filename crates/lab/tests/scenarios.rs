@@ -68,10 +68,10 @@ fn a_restart_empties_the_pool_and_a_rollout_brings_new_content() {
 #[test]
 fn overnight_the_hosts_load_far_more_than_the_boot_and_the_storm_finds_it_in_the_pool() {
     let report = run_as_given("storm-head --start overnight --hosts 3 --memory 1GiB --sample 256 --array-iops 100000");
-    let [boot, early, ops] = ["mib", "read_before_the_start_mib", "array_ops_per_window"]
+    let [boot, early, share] = ["mib", "read_before_the_start_mib", "image_bytes_per_byte"]
         .map(|figure| report.figure(&format!("boot_set/{figure}")).unwrap());
     assert_eq!(report.figure("desktops/errors"), Some(0.0));
-    assert!(early > 5.0 * boot && ops < 0.75, "{boot} {early} {ops}");
+    assert!(early > 5.0 * boot && share * boot - early < boot / 4.0, "{boot} {early} {share}");
 }
 
 #[test]

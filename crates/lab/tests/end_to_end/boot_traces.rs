@@ -73,3 +73,20 @@ fn on_files_a_damaged_trace_is_learned_again_and_goes_with_its_image() {
     cluster.ok("image delete golden");
     assert_eq!(traces(), Vec::<PathBuf>::new());
 }
+
+#[test]
+fn an_image_that_is_made_from_a_disk_starts_with_that_disks_boot() {
+    let (cluster, content) = (Cluster::with(|spec| spec.backend = Backend::Files), random_bytes(1, PAGES * PAGE));
+    cluster.ok("disk create master --size 64MiB --layered");
+    let mut guest = cluster.start_guest(0, "master");
+    content.chunks(MIB).enumerate().for_each(|(number, bytes)| guest.write(number * MIB, bytes));
+    boot(&mut guest, &content, 0..PAGES);
+    cluster.stop_guest(guest, "master");
+    cluster.ok("image create golden --from-disk master");
+
+    let images: serde_json::Value = serde_json::from_str(&cluster.ok("image list --json")).unwrap();
+    assert_eq!(images[0]["boot_bytes"], PAGES * READ);
+    boot(&mut cluster.connect(2, "golden"), &content, 0..32);
+    let prefetched = || total(&cluster, "blockpool_prefetched_bytes_total", "\"array\"");
+    wait_until("the rest of the boot is read", || prefetched() >= (96 * (64 << 10)) as f64);
+}

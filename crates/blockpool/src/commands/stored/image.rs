@@ -40,7 +40,11 @@ impl Operator {
             claims.make_way_for_volume(name, &claim).await?;
             let claimed = claims.take(name, &claim).await?;
             self.ensure_no_reader_awaits(&claimed, Heir::New).await?;
-            match claims.or_undo(&claimed, self.hold_and_copy(&claimed, &disk, from)).await {
+            let make = async {
+                let (volume, digest) = self.hold_and_copy(&claimed, &disk, from).await?;
+                self.inherit_trace(volume.id, &disk).await.map(|()| (volume, digest))
+            };
+            match claims.or_undo(&claimed, make).await {
                 Ok((volume, digest)) => {
                     return self.publish_image(&claimed, volume, Some(digest), self.name_reuse).await;
                 }
