@@ -86,6 +86,8 @@ fn an_image_that_is_made_from_a_disk_starts_with_that_disks_boot() {
 
     let images: serde_json::Value = serde_json::from_str(&cluster.ok("image list --json")).unwrap();
     assert_eq!(images[0]["boot_bytes"], PAGES * READ);
+    // Otherwise the pool still has all the content, under the disk.
+    restart_all(&cluster);
     boot(&mut cluster.connect(2, "golden"), &content, 0..32);
     let prefetched = || total(&cluster, "blockpool_prefetched_bytes_total", "\"array\"");
     wait_until("the rest of the boot is read", || prefetched() >= (96 * (64 << 10)) as f64);
