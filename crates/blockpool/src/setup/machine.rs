@@ -78,6 +78,7 @@ impl Machine {
                 nbd_listen: None,
                 metrics_listen: Some(at(METRICS_PORT)),
                 sharing: true,
+                prewarm: true,
                 polling: None,
             }),
         };
