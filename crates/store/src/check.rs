@@ -4,11 +4,11 @@ use crate::batch::{Batch, Side};
 use crate::blocks;
 use crate::error::{Result, unless_damaged};
 use crate::export::BLOCKS_AT_ONCE;
-use crate::extent::Content;
+use crate::extent::{Content, Extent};
 use crate::file::FileId;
 use crate::files::Files;
 use crate::io::{Io, Purpose};
-use crate::map::{Map, PageCache, Source, damaged_copies};
+use crate::map::{Map, PageCache, Scan, Source, damaged_copies};
 use crate::named::Named;
 use crate::view::View;
 use blockpool_block::{BlockAddr, BlockRange, FileName};
@@ -60,10 +60,16 @@ impl Report {
 /// compares a home volume with the map (D13). A read that the array fails counts as damage, as a bad sector must.
 pub async fn check(io: &impl Io, view: &View) -> Result<Report> {
     let files = view.files(io, Purpose::Upkeep);
-    let mut report = check_one(files, view).await;
-    for snapshot in &view.description().snapshots {
+    let mut report = check_one(files, view, None).await;
+    let mut sound = (report.unreadable_blocks == 0).then(|| view.clone());
+    // Each has most in common with the next later one.
+    for snapshot in view.description().snapshots.iter().rev() {
         let mut own = match unless_damaged(view.open_snapshot(files, snapshot).await)? {
-            Some(view) => check_one(files, &view).await,
+            Some(view) => {
+                let own = check_one(files, &view, sound.as_ref()).await;
+                sound = (own.unreadable_blocks == 0).then_some(view).or(sound);
+                own
+            }
             None => {
                 let damaged_files = [FileId::of(snapshot.position).name()].into();
                 Report { unreadable_blocks: 1, damaged_files, ..Report::default() }
@@ -72,6 +78,7 @@ pub async fn check(io: &impl Io, view: &View) -> Result<Report> {
         report.damaged_files.append(&mut own.damaged_files);
         report.damaged_snapshots.extend((own.unreadable_blocks > 0).then(|| snapshot.name.clone()));
     }
+    report.damaged_snapshots.reverse();
     // An array that has gone away is no damage.
     files.list().await.map(|_| report)
 }
@@ -96,7 +103,34 @@ pub async fn is_tail_sound(io: &impl Io, view: &View) -> bool {
     true
 }
 
-async fn check_one(files: Files<'_, impl Io>, view: &View) -> Report {
+/// A pass over a view whose blocks have all been read, which keeps pace with a pass over another.
+struct Sound<'a> {
+    scan: Scan<'a>,
+    ahead: VecDeque<Extent>,
+}
+
+impl Sound<'_> {
+    /// Leaves out the blocks that it has too, in the same place.
+    async fn lacking(&mut self, files: Files<'_, impl Io>, extents: VecDeque<Extent>) -> VecDeque<Extent> {
+        let mut lacking = VecDeque::new();
+        for extent in extents {
+            loop {
+                self.ahead.drain(..self.ahead.partition_point(|own| own.range.end <= extent.range.start));
+                let next = if self.ahead.is_empty() { self.scan.next(files).await } else { None };
+                let Some(next) = next else { break };
+                self.ahead = next.into();
+            }
+            if extent.content.slot().is_none() || self.ahead.front() != Some(&extent) {
+                lacking.push_back(extent);
+            }
+        }
+        lacking
+    }
+}
+
+/// It doesn't read the blocks again that it shares with a `sound` view.
+async fn check_one(files: Files<'_, impl Io>, view: &View, sound: Option<&View>) -> Report {
+    let mut sound = sound.map(|it| Sound { scan: it.0.map.scan(0..it.description().blocks()), ahead: VecDeque::new() });
     let mut report = Report::default();
     for position in &view.0.trail {
         let is_batch = *position != view.checkpoint() && !position.is_rescue();
@@ -122,6 +156,9 @@ async fn check_one(files: Files<'_, impl Io>, view: &View) -> Report {
             extent.content = Content::ZEROS_AT_HOME;
         }
         located.retain(|extent| matches!(extent.content, Content::Block { .. } | Content::Unreadable));
+        if let Some(sound) = &mut sound {
+            located = sound.lacking(files, located).await;
+        }
         while let Some(first) = located.front_mut() {
             let is_blank = first.content == Content::ZEROS_AT_HOME && first.blocks() > BLOCKS_AT_ONCE;
             if let Some(volume) = view.home().filter(|_| is_blank) {

@@ -319,7 +319,27 @@ impl World {
         compare(&view, &state.now);
         assert_eq!(description.snapshots.len(), state.snapshots.len());
         for (name, content) in &state.snapshots {
-            compare(&open(description.snapshot(name).unwrap().position), content);
+            let then = open(description.snapshot(name).unwrap().position);
+            compare(&then, content);
+            self.verify_changes([&view, &then], [&state.now, content]);
+        }
+    }
+
+    /// Whatever upkeep has moved, just the blocks with other content have changed.
+    fn verify_changes(&self, views: [&View; 2], contents: [&Content; 2]) {
+        let mut at = 0;
+        while at < contents[0].size {
+            let survey = block_on(changes(&self.io.array, views, at..contents[0].size, Purpose::GuestRead));
+            assert!(survey.runs().next().is_some());
+            for (end, fill) in survey.runs() {
+                for address in std::mem::replace(&mut at, end)..end {
+                    let [own, others] = contents.map(|Content { blocks, origin, .. }| {
+                        let image = origin.as_ref().filter(|image| address * 4096 < image.volume.size_bytes);
+                        blocks.get(&address).cloned().map_or(image.map_or(Ok(Block::ZERO), |it| Err(it.id)), Ok)
+                    });
+                    assert_eq!(fill == blockpool_block::Fill::Below, own == others, "block {address} of {views:?}");
+                }
+            }
         }
     }
 

@@ -273,6 +273,28 @@ fn a_check_names_a_damaged_second_copy_and_a_damaged_snapshot() {
     assert_eq!(block_on(check(&disk.array, disk.writer.view())), Ok(expected));
 }
 
+#[test]
+fn a_check_reads_shared_blocks_once_and_names_each_snapshot_that_has_a_bad_one() {
+    let mut disk = Disk::new(layered(1 << 20), Settings { codec: Codec::Raw, ..Settings::default() });
+    disk.write(0..8000);
+    let (segment, old) = (disk.files(".log").pop().unwrap(), disk.blocks[&7000].clone());
+    let checked = |disk: &Disk| {
+        let before = disk.array.ops();
+        (block_on(check(&disk.array, &disk.open())).unwrap().damaged_snapshots, disk.array.ops() - before)
+    };
+    disk.checkpoint();
+    let (_, alone) = checked(&disk);
+    disk.change(snapshot("a")).unwrap();
+    let ops_of_blocks = 8000 / 16;
+    assert!(checked(&disk).1 < 2 * alone - ops_of_blocks / 2);
+
+    disk.change(snapshot("b")).unwrap();
+    disk.write([7000]);
+    disk.change(snapshot("c")).unwrap();
+    damage(&disk, &segment, &old);
+    assert_eq!(checked(&disk).0, ["a", "b"]);
+}
+
 fn volume(disk: &Disk) -> Volume {
     disk.writer.view().description().home.clone().unwrap().volume
 }
