@@ -70,10 +70,15 @@ An export reads a position, and starts again if cleaning takes its files, so it 
 That is named after the image and exists only under the image's claim, so the next run finds what a killed one has left. A plain disk is read as for an export.
 The index is built from the disk's fingerprints, which saves reading the copy back, and would show a copy that has gone wrong.
 
+## A full array
+
+Every change of a disk waited until the writes before it were logged. So once snapshots had filled the array under a running VM, none of that disk's could be deleted.
+A delete now waits for no write, and goes before the changes that do. Blocks in a segment that the disk still uses come free only if the cleaner has room to copy the rest.
+
 ## A snapshot that is lost
 
 Deleting files needs the list of each snapshot's files, so one that couldn't be opened stopped all deleting on its disk.
 Taking it to need nothing would turn a header that is missing for a while into a loss for good. It now keeps every file that is as old as it is, by a number in its entry.
 
-`disk check` read each snapshot in full: 85,000 ops for 256 snapshots of 16 MiB. It now leaves out the blocks that a snapshot shares with a sound later one.
+`disk check` read each snapshot in full: 85,000 ops for 256 snapshots of 16 MiB. It now leaves out the blocks that a snapshot shares with a sound later one, which leaves 18,000. Both took a minute, since snapshots are checked in turn.
 It also checks the images that only snapshots rest on.

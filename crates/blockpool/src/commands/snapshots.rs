@@ -54,7 +54,7 @@ impl Operator {
             None if disk.home.is_some() => Ok(false),
             None => {
                 self.update_record(&disk, None).await?;
-                self.drain_disk(&disk).await.map(|_| false)
+                self.close_if_detached(&disk).await.map(|()| false)
             }
         }
     }
@@ -82,12 +82,22 @@ impl Operator {
     }
 
     pub(super) async fn remove_snapshot(&self, disk: &DiskRecord, pinned_name: String) -> Result<()> {
-        self.alter_and_drain(disk, Change::DeleteSnapshot { name: pinned_name }, IfAttached::Refuse).await
+        self.alter_disk(disk, Change::DeleteSnapshot { name: pinned_name }, IfAttached::Refuse).await?;
+        self.close_if_detached(disk).await
+    }
+
+    /// A VM's writes are not waited for, since they may need the room of further snapshots.
+    async fn close_if_detached(&self, disk: &DiskRecord) -> Result<()> {
+        if self.head(disk).await?.attachments.is_empty() { self.drain_changed(disk).await } else { Ok(()) }
     }
 
     /// The drain lets etcd notice a folder that goes back behind the change (D3), and closes a disk that has no VM.
     async fn alter_and_drain(&self, disk: &DiskRecord, change: Change, if_attached: IfAttached) -> Result<()> {
         self.alter_disk(disk, change, if_attached).await?;
+        self.drain_changed(disk).await
+    }
+
+    async fn drain_changed(&self, disk: &DiskRecord) -> Result<()> {
         let unfinished = || format!("disk {0} is changed, but run `blockpool drain {0}`", disk.name);
         self.drain_disk(disk).await.map(drop).with_context(unfinished)
     }

@@ -225,7 +225,13 @@ async fn alter_in(disk: &Disk, epoch: Epoch, change: Change) -> Result<()> {
     disk.change(|state| {
         let owner = state.owner_of(epoch)?;
         let after = owner.stream.committed();
-        owner.alterations.push_back(Alteration { change, after, done });
+        // A snapshot whose command has given up must not appear after the delete that was to clear it away.
+        owner.alterations.retain(|it| !(it.done.is_canceled() && matches!(it.change, Change::Snapshot { .. })));
+        match change {
+            // The log, and the changes that wait for it, may need the room that this frees.
+            Change::DeleteSnapshot { .. } => owner.alterations.push_front(Alteration { change, after: 0, done }),
+            _ => owner.alterations.push_back(Alteration { change, after, done }),
+        }
         owner.hurried = after;
         Some(())
     });

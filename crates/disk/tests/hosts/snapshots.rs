@@ -1,4 +1,4 @@
-//! Snapshots that are lost, or are asked for twice.
+//! Snapshots that are lost, are asked for twice, or fill the array.
 
 use crate::MIB_BLOCKS;
 use crate::damage::with_snapshot;
@@ -6,6 +6,7 @@ use crate::rig::Rig;
 use blockpool_block::{DiskId, Folder};
 use blockpool_disk::{Command, CommandError, Outcome};
 use blockpool_store::{Change, Snapshot};
+use std::ops::Range;
 use std::time::Duration;
 
 fn alter(rig: &mut Rig, disk: DiskId, change: Change) -> Result<Outcome, CommandError> {
@@ -79,4 +80,27 @@ fn a_change_that_is_sent_again_touches_no_other_snapshot() {
     let delete = || Change::DeleteSnapshot { name: before[1].pinned_name() };
     [delete(), take(3), delete()].into_iter().for_each(|change| _ = alter(&mut rig, disk, change).unwrap());
     assert_eq!(Vec::from_iter(snapshots(&mut rig, disk).iter().map(|snapshot| snapshot.id)), [1, 3]);
+}
+
+#[test]
+fn deleting_a_snapshot_makes_room_for_writes_that_wait_for_it() {
+    let mut rig = Rig::new(3, 1 << 30, 20_000);
+    rig.array.set_capacity(Some(256 << 20));
+    let disk = rig.create();
+    let (client, take) = (rig.attach(0, disk), |id| Change::Snapshot { name: format!("{id}"), id, unix_seconds: 0 });
+    let write =
+        |rig: &mut Rig, mibs: Range<u64>| mibs.for_each(|mib| _ = rig.write(client, mib * MIB_BLOCKS, MIB_BLOCKS));
+    write(&mut rig, 0..100);
+    alter(&mut rig, disk, take(1)).unwrap();
+    write(&mut rig, 0..100);
+    rig.command(0, disk, Command::Drain).unwrap();
+    write(&mut rig, 100..160);
+    let seen = rig.head(disk).attachments_since;
+    let waiting = rig.begin(0, disk, Command::Alter { change: take(2), seen });
+    rig.run_for(Duration::from_secs(30));
+    assert_eq!(snapshots(&mut rig, disk).len(), 1, "the second snapshot waits for room");
+
+    alter(&mut rig, disk, Change::DeleteSnapshot { name: "1".into() }).unwrap();
+    rig.finish(waiting).unwrap();
+    (0..160).for_each(|mib| rig.assert_written(client, mib * MIB_BLOCKS, MIB_BLOCKS));
 }

@@ -109,6 +109,12 @@ pub const CASES: &[Case] = &[
         ..case("fence host-2 --powered-off", disk_of_dead_host, Kind::DISK, Kind::DISK)
     },
     Case {
+        content: |_| content("vm"),
+        conclude: |site, name| lacks_snapshot(site, "vm", &format!("image:{name}")),
+        labs: 3,
+        ..case("image create NAME --from-disk vm", |_, _| Ok(()), Kind::Nothing, Kind::IMAGE)
+    },
+    Case {
         reach: Reach::Cluster,
         conclude: host_is_forgotten,
         ..case("forget host-2", disk_and_missing_host, Kind::DISK, Kind::DISK)
@@ -176,11 +182,6 @@ pub const CASES: &[Case] = &[
     case("disk adopt NAME --layered", volume, Kind::Volume, Kind::DISK),
     case("upgrade NAME.json", clone_of_version_0_1_0, Kind::Volume, Kind::DISK),
     case("image import NAME NAME.raw", raw_file, Kind::Nothing, Kind::IMAGE),
-    Case {
-        content: |_| content("vm"),
-        conclude: |site, name| lacks_snapshot(site, "vm", &format!("image:{name}")),
-        ..case("image create NAME --from-disk vm", |_, _| Ok(()), Kind::Nothing, Kind::IMAGE)
-    },
     Case { conclude: snapshot_is_whole, ..case("disk snapshot NAME then", dirty_clone, Kind::CLONE, Kind::CLONE) },
     Case {
         conclude: |site, name| lacks_snapshot(site, name, "then"),
