@@ -229,7 +229,17 @@ impl Catalog {
 
     fn for_reading(&self, name: VolumeName, export: Export, volumes: Vec<Volume>) -> Opened {
         let (access, via, _opening) = (Access::ReadOnly, self.via, self.begin_opening(&name));
-        Opened { name, export, volumes, snapshots: Vec::new(), access, via, home_lock: None, _opening }
+        Opened {
+            name,
+            export,
+            volumes,
+            snapshots: Vec::new(),
+            access,
+            via,
+            home_lock: None,
+            meter: Default::default(),
+            _opening,
+        }
     }
 
     fn check_index(&self, name: &str, Image { volume, index, .. }: &Image) -> Result<(), String> {

@@ -1,6 +1,7 @@
 //! The loop that owns the host and every established socket. A request is read, served, mirrored and answered here,
 //! without waking another thread.
 
+use super::activity::Activity;
 use super::array_watch::ArrayWatch;
 use super::background_io::BackgroundIo;
 use super::bulk::{Bulk, Job};
@@ -14,7 +15,7 @@ use super::overrun::Overrun;
 use super::process;
 use blockpool_array::Outcome;
 use blockpool_block::{ArrayResult, FolderError, Incarnation, Map, Time};
-use blockpool_cluster::links::{HostStatus, Lane, Links};
+use blockpool_cluster::links::{HostStatus, Lane, Links, Reads};
 use blockpool_cluster::socket::{Buffers, Interest, Poller, Readiness};
 use blockpool_disk::EtcdReply;
 use blockpool_host::{Host, Input, Output};
@@ -62,6 +63,7 @@ pub struct Driver {
     next_review: Time,
     next_tidy: Time,
     overrun: Overrun,
+    activity: Activity,
     about: About,
 }
 
@@ -114,6 +116,7 @@ impl Driver {
             errands: Errands::new(FIRST_ERRAND..),
             next_review: now,
             next_tidy: now + TIDY_INTERVAL,
+            activity: Activity::new(clock::now()),
             overrun: Overrun::new(memory_bytes),
             about: About {
                 name: name.into(),
@@ -197,6 +200,7 @@ impl Driver {
         self.errands.end_abandoned().for_each(|input| self.host.handle(now, input));
         self.clients.note_handovers(|disk| self.host.known_head(disk).map(|head| head.attachments));
         self.clients.close_stalled(now);
+        self.activity.review(now, || Reads::of(&self.host.status()));
         let probes = self.array_watch.poll_probes(now, || self.clients.probes());
         probes.into_iter().for_each(|probe| self.background.probe(probe));
         if let Some(session) = self.background.array.session_of_dead_writer() {
@@ -258,7 +262,8 @@ impl Driver {
 
     fn handle_event(&mut self, event: Event) {
         match event {
-            Event::Client(stream, client) if matches!(self.phase, Phase::Serving) => {
+            Event::Client(stream, mut client) if matches!(self.phase, Phase::Serving) => {
+                client.export.meter = self.activity.meter(clock::now(), &client.export.name, client.export.disk());
                 if let Err(error) = self.clients.add(stream, *client, &mut self.buffers) {
                     tracing::warn!(%error, "turning a client away");
                 }
@@ -353,7 +358,7 @@ impl Driver {
     }
 
     fn snapshot(&self) -> Snapshot {
-        let usage = process::usage();
+        let (usage, host) = (process::usage(), self.host.status());
         let status = HostStatus {
             name: self.about.name.clone(),
             id: self.about.id,
@@ -371,7 +376,9 @@ impl Driver {
                 .health(clock::now())
                 .with_lost_writes(&self.background.array.volumes_awaiting_reboot()),
             sessions: self.background.array.own_sessions(),
-            host: self.host.status(),
+            traffic: self.activity.traffic(),
+            recent_reads: self.activity.recent_reads(Reads::of(&host)),
+            host,
         };
         Snapshot {
             status,

@@ -7,6 +7,7 @@
 
 mod acceptor;
 mod access;
+mod activity;
 mod addresses;
 mod array_watch;
 mod background_io;

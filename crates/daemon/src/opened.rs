@@ -1,8 +1,9 @@
 //! What a handshake hands to the driver.
 
 use super::access::{Access, Transport};
+use super::activity::Meter;
 use super::home_locks::HomeLock;
-use blockpool_block::{Volume, VolumeName};
+use blockpool_block::{DiskId, Volume, VolumeName};
 use blockpool_disk::Aspect;
 use blockpool_host::Export;
 use blockpool_nbd::Context;
@@ -19,6 +20,8 @@ pub struct Opened {
     pub access: Access,
     pub via: Transport,
     pub home_lock: Option<HomeLock>,
+    /// The driver replaces it with its export's.
+    pub meter: Arc<Meter>,
     pub _opening: Opening,
 }
 
@@ -30,6 +33,10 @@ impl Opened {
             Context::DirtyBitmap(name) => Aspect::ChangesFrom(position_of(name)),
         };
         contexts.iter().map(aspect).collect()
+    }
+
+    pub fn disk(&self) -> Option<DiskId> {
+        if let Export::Disk(export) = &self.export { Some(export.disk) } else { None }
     }
 
     /// A home volume has its disk's identity.

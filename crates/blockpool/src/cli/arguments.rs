@@ -118,6 +118,10 @@ pub enum ClusterCommand {
     /// Manage disks: writable volumes
     #[command(subcommand)]
     Disk(DiskCommands),
+    /// Show the busiest hosts and disks, live
+    ///
+    /// Rates and mean latencies are those of the last two seconds. HITS is the share of reads that the array was spared.
+    Top(super::top::TopArguments),
     /// Flush on the array all that has been acknowledged so far
     ///
     /// Clients go on working meanwhile. A disk with no client is left clean, so that it outlives every host. It fails

@@ -9,6 +9,10 @@ use std::io::Write;
 use std::process::ExitCode;
 use std::time::Duration;
 
+/// Of a live display.
+pub const REFRESH: Duration = Duration::from_secs(2);
+pub const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
 /// Unlike `println`, this doesn't mind a reader that has seen enough. Says whether there still is one.
 pub fn text(text: &str) -> bool {
     writeln!(std::io::stdout(), "{}", text.trim_end()).is_ok()
@@ -44,6 +48,10 @@ pub fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [Stri
 
 pub fn bytes(bytes: u64) -> String {
     ByteSize(bytes).to_string()
+}
+
+pub fn percent(percent: Option<f64>) -> String {
+    percent.map_or("-".into(), |percent| format!("{percent:.1}%"))
 }
 
 pub fn seconds(seconds: f64) -> String {

@@ -1,18 +1,16 @@
 //! `blockpool status`, once or live.
 
-use super::print::{self, bytes, seconds};
+use super::print::{self, CLEAR_SCREEN, REFRESH, bytes, seconds};
 use crate::commands::{HostRow, HostState, Operator, Severity, Status, Totals};
 use anyhow::Result;
 use blockpool_cluster::etcd::EtcdError;
+use blockpool_cluster::links::Reads;
 use blockpool_config::Config;
 use std::io::IsTerminal;
 use std::process::ExitCode;
-use std::time::Duration;
 
 /// Exit codes follow the convention of Nagios and its heirs.
 pub const UNKNOWN: u8 = 3;
-const REFRESH: Duration = Duration::from_secs(2);
-const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 pub async fn run(config: &Config, watch: bool, json: bool) -> Result<ExitCode> {
     let operator = Operator::connect(config).await.map_err(with_effects)?;
@@ -75,7 +73,7 @@ fn since(status: &Status, before: &Status) -> Status {
     for host in &mut status.hosts {
         let Some(before) = before.hosts.iter().find(|before| before.name == host.name) else { continue };
         // Fewer means that it has restarted.
-        if before.totals.reads() <= host.totals.reads() {
+        if before.totals.reads().total() <= host.totals.reads().total() {
             host.totals.forget_reads(&before.totals);
             status.totals.forget_reads(&before.totals);
         }
@@ -102,7 +100,8 @@ fn describe(status: &Status, period: &str) -> String {
             status.images,
             totals.clients
         ),
-        format!("Reads  {} {period}", describe_reads(totals)),
+        format!("Reads  {} {period}", describe_reads(totals.reads())),
+        format!("       {} in the last {} minutes", describe_reads(totals.recent_reads), Reads::RECENT.as_secs() / 60),
         format!(
             "Pool   {} of distinct content in {} of memory",
             bytes(totals.cached_bytes),
@@ -128,12 +127,12 @@ fn word(severity: Severity) -> &'static str {
     }
 }
 
-fn describe_reads(totals: &Totals) -> String {
-    if totals.reads() == 0 {
+fn describe_reads(reads: Reads) -> String {
+    if reads.total() == 0 {
         return "none".into();
     }
-    let [local, remote, array] =
-        [totals.reads_local, totals.reads_remote, totals.reads_array].map(|n| share(n, totals));
+    let share = |blocks| print::percent(Some(100.0 * blocks as f64 / reads.total() as f64));
+    let [local, remote, array] = [reads.local, reads.remote, reads.array].map(share);
     format!("{local} from the same host, {remote} from another, {array} from the array,")
 }
 
@@ -152,10 +151,6 @@ fn describe_dirty(totals: &Totals) -> String {
     format!("a power cut now would lose {loss}")
 }
 
-fn share(reads: u64, totals: &Totals) -> String {
-    if totals.reads() == 0 { "-".into() } else { format!("{:.1}%", 100.0 * reads as f64 / totals.reads() as f64) }
-}
-
 fn host_cells(host: &HostRow) -> [String; 11] {
     let totals = &host.totals;
     let if_dirty = |time| if totals.dirty_bytes > 0 { seconds(time) } else { "-".into() };
@@ -165,7 +160,7 @@ fn host_cells(host: &HostRow) -> [String; 11] {
         format!("{:?}", host.state).to_lowercase(),
         totals.clients.to_string(),
         host.disks.to_string(),
-        share(totals.reads_local + totals.reads_remote, totals),
+        print::percent(totals.recent_reads.hit_percent()),
         bytes(totals.cached_bytes),
         bytes(totals.dirty_bytes),
         bytes(totals.mirrored_bytes),

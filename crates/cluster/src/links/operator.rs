@@ -4,6 +4,7 @@ use super::frame::{read_json, write_json};
 use super::health::ArrayHealth;
 use super::hello::{CallFor, greet};
 use crate::tls::{Credentials, Serial};
+use super::traffic::{ExportTraffic, Reads};
 use blockpool_block::{DiskId, DiskRecord, Fingerprint, Image, Incarnation, SessionId, Token, Volume};
 use blockpool_disk::{Command, CommandError, Outcome};
 use blockpool_host::DiskBoot;
@@ -40,6 +41,10 @@ pub struct HostStatus {
     pub clients: BTreeMap<String, usize>,
     /// The age of the oldest unanswered request of each export that has one. Incoming connections don't count (A5).
     pub longest_waits: BTreeMap<String, Duration>,
+    /// By export.
+    pub traffic: BTreeMap<String, ExportTraffic>,
+    /// Those of the last [`Reads::RECENT`].
+    pub recent_reads: Reads,
     #[serde(default)]
     pub array: ArrayHealth,
     /// Those on the array that are this daemon's, and not an earlier one's of its host.

@@ -9,7 +9,6 @@ use crate::home_locks::HomeLock;
 use crate::opened::Opened;
 use blockpool_block::{DiskId, VolumeName};
 use blockpool_cluster::socket::{Buffers, Interest, Socket};
-use blockpool_host::Export;
 use std::io;
 
 /// Thirty-two small writes. It is also the most that a paused connection holds outside the budgets.
@@ -53,8 +52,9 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(opened: &Opened, transmission: Transmission, socket: Socket) -> Connection {
-        let disk = if let Export::Disk(export) = &opened.export { Some(export.disk) } else { None };
+    pub fn new(opened: &Opened, mut transmission: Transmission, socket: Socket) -> Connection {
+        let disk = opened.disk();
+        transmission.meter = opened.meter.clone();
         let (socket, unread, pause) = (Some(socket), Vec::new(), Pause::NeedsBytes);
         Connection {
             export: opened.name.clone(),

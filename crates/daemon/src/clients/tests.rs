@@ -46,6 +46,7 @@ impl Bench {
             via,
             snapshots: Vec::new(),
             home_lock: None,
+            meter: Default::default(),
             _opening: Default::default(),
         };
         let info = ExportInfo { size_bytes: DISK_BYTES, read_only: false, multi_conn: true };

@@ -9,6 +9,7 @@ use super::long_read::{LongRead, Room};
 use super::outbox::Outbox;
 use super::overhead::Overhead;
 use crate::access::Access;
+use crate::activity::Meter;
 use crate::metrics::RequestStats;
 use blockpool_block::{BLOCK_BYTES, Time};
 use blockpool_disk::{self as disk, Aspect, ConnectionId, Reply, RequestId};
@@ -17,6 +18,7 @@ use blockpool_nbd::{Command, Errno, ExportInfo, ProtocolError, ReplyStyle, Reque
 use slab::Slab;
 use std::borrow::Cow;
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 /// Bounds the replies that no budget counts, such as errors, for a client that doesn't read them.
 const MAX_OUTBOX_PARTS: usize = 4096;
@@ -123,6 +125,7 @@ pub struct Transmission {
     reads: Share,
     writes: Share,
     pub outbox: Outbox,
+    pub meter: Arc<Meter>,
 }
 
 /// `Err` is a reason to stop, and no failure.
@@ -152,6 +155,7 @@ impl Transmission {
             reads: Share::default(),
             writes: Share::default(),
             outbox: Outbox::default(),
+            meter: Arc::default(),
         }
     }
 
@@ -504,6 +508,7 @@ impl Transmission {
         }
         let Open { request, arrived, failure, .. } = self.open.remove(open);
         stats.record(&request, now.since(arrived));
+        self.meter.record(&request, now.since(arrived));
         match failure {
             Some(Failure::Unreadable) => self.refuse(request.cookie, Errno::IO, "the array could not be read", stats),
             Some(Failure::Revoked) => {
@@ -516,6 +521,7 @@ impl Transmission {
 
     fn refuse(&mut self, cookie: u64, errno: Errno, message: &str, stats: &mut RequestStats) {
         stats.errors += 1;
+        self.meter.record_error();
         let mut reply = Vec::new();
         self.style.error(cookie, errno, message, &mut reply);
         self.outbox.push_error(reply);

@@ -1,14 +1,17 @@
 //! Every metric's name and meaning.
 
 use super::{Scrape, Snapshot};
-use blockpool_block::BLOCK_BYTES;
-use blockpool_cluster::links::Trouble;
+use blockpool_block::{BLOCK_BYTES, Map};
+use blockpool_cluster::links::{ExportTraffic, Tally, Trouble};
 use blockpool_disk::{self as disk, DiskStatus, Role, Throttled};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
+use std::cmp::Reverse;
 use std::fmt::Result;
 
+/// Each has eleven. This is about four times the VMs of a usual host.
+const MOST_DISKS_WITH_SERIES: usize = 128;
 const WINDOW: u64 = 64 << 10;
 const BLOCK: u64 = BLOCK_BYTES as u64;
 
@@ -19,6 +22,7 @@ impl Collector for Scrape {
         snapshot.pool(page)?;
         snapshot.log(page)?;
         snapshot.disks(page)?;
+        snapshot.each_disk(page)?;
         self.former_owners(page)?;
         self.attachments(page)?;
         snapshot.cluster(page)?;
@@ -197,6 +201,50 @@ impl Snapshot {
         ];
         let throttled = reasons.map(|(name, reason)| (name, count(&|disk| disk.throttled == Some(reason))));
         page.gauges("disks_throttled", "Disks whose writes are waiting", "reason", throttled)
+    }
+
+    /// An image that clients read directly counts as a disk.
+    fn each_disk(&self, page: &mut Page) -> Result {
+        let mut exports = Vec::from_iter(&self.status.traffic);
+        exports.sort_by_key(|(_, export)| Reverse(export.traffic.requests()));
+        let help = "Disks with clients that have no series of their own, since others have had more requests";
+        page.gauge("disks_without_series", help, exports.len().saturating_sub(MOST_DISKS_WITH_SERIES) as f64)?;
+        exports.truncate(MOST_DISKS_WITH_SERIES);
+        let mut by_op = |name: &str, help: &str, ops: usize, value: fn(Tally) -> f64| {
+            let mut family = page.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+            for (disk, ExportTraffic { traffic, .. }) in &exports {
+                for (op, tally) in &[("read", traffic.read), ("write", traffic.write), ("flush", traffic.flush)][..ops]
+                {
+                    let labels = [("disk", disk.as_str()), ("op", op)];
+                    family.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(&value(*tally), None)?;
+                }
+            }
+            Ok(())
+        };
+        by_op("blockpool_disk_requests", "Each disk's requests on this host", 3, |it| it.requests as f64)?;
+        by_op("blockpool_disk_request_bytes", "The data that they carried", 2, |it| it.bytes as f64)?;
+        by_op("blockpool_disk_request_seconds", "The sum of their latencies", 3, |it| it.micros as f64 / 1e6)?;
+        let help = "Those that were refused or failed";
+        let mut family = page.0.encode_descriptor("blockpool_disk_request_errors", help, None, MetricType::Counter)?;
+        for (disk, export) in &exports {
+            let labels = [("disk", disk.as_str())];
+            family.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(&export.traffic.errors, None)?;
+        }
+        let disks = Map::from_iter(self.status.host.disks.iter().map(|disk| (disk.id, disk)));
+        let mut gauge = |name: &str, help: &str, value: fn(&DiskStatus) -> u64| {
+            let mut family = page.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            let mut known =
+                exports.iter().filter_map(|(name, export)| Some((name.as_str(), *disks.get(&export.disk?)?)));
+            known.try_for_each(|(name, disk)| {
+                family.encode_family(&[("disk", name)])?.encode_gauge(&(value(disk) as f64))
+            })
+        };
+        gauge(
+            "blockpool_disk_unlogged_bytes",
+            "Each disk's writes that the array doesn't have yet",
+            DiskStatus::dirty_bytes,
+        )?;
+        gauge("blockpool_disk_throttled", "1 while its writes are waiting", |disk| disk.throttled.is_some().into())
     }
 
     fn cluster(&self, page: &mut Page) -> Result {

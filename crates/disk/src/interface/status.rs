@@ -26,6 +26,13 @@ pub struct DiskStatus {
     pub has_failed_reads: bool,
 }
 
+impl DiskStatus {
+    /// What the host has yet to log as its owner.
+    pub fn dirty_bytes(&self) -> u64 {
+        self.logs.iter().filter(|log| log.role == Role::Owner).map(|log| log.unlogged_bytes).sum()
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogStatus {
     pub epoch: Epoch,

@@ -27,7 +27,7 @@ const LAST_HOST: usize = HOSTS - 1;
 #[rustfmt::skip]
 pub const NOT_STOPPED: &[&str] = &[
     // These only read.
-    "status", "image list", "disk list", "disk check", "disk snapshots", "completions", "libvirt xml", "ca list",
+    "status", "top", "image list", "disk list", "disk check", "disk snapshots", "completions", "libvirt xml", "ca list",
     // These write only to a local folder.
     "ca create", "ca enrol", "ca crl", "manual", "disk export",
     // This writes only a boot trace, which is a hint: no read can be wrong for it.

@@ -11,8 +11,8 @@ use super::list::{DiskRow, DiskState};
 use super::power_off::PowerOffAdvice;
 use anyhow::Result;
 use blockpool_cluster::etcd::{HostEntry, Named};
-use blockpool_cluster::links::{ArrayHealth, HostStatus};
 use blockpool_config::Managed;
+use blockpool_cluster::links::{ArrayHealth, HostStatus, Reads};
 use blockpool_disk::Role;
 use problems::EtcdHealth;
 use serde::Serialize;
@@ -63,6 +63,8 @@ pub struct Totals {
     pub reads_local: u64,
     pub reads_remote: u64,
     pub reads_array: u64,
+    /// Those of the last five minutes.
+    pub recent_reads: Reads,
     pub dirty_bytes: u64,
     pub mirrored_bytes: u64,
     pub oldest_dirty_seconds: f64,
@@ -81,13 +83,15 @@ impl Totals {
         let owned = || status.host.disks.iter().flat_map(|disk| &disk.logs).filter(|log| log.role == Role::Owner);
         let dirty_bytes = owned().map(|log| log.unlogged_bytes).sum();
         let oldest_dirty_seconds = owned().map(|log| log.oldest_unlogged).max().unwrap_or_default().as_secs_f64();
+        let reads = Reads::of(&status.host);
         Totals {
             clients: status.clients.values().sum(),
             memory_bytes: status.memory_bytes,
             cached_bytes: pool.kept_bytes,
-            reads_local: pool.blocks_from_local + pool.blocks_zero + log.blocks_from_log,
-            reads_remote: pool.blocks_from_remote,
-            reads_array: pool.blocks_from_array + log.blocks_from_array,
+            reads_local: reads.local,
+            reads_remote: reads.remote,
+            reads_array: reads.array,
+            recent_reads: status.recent_reads,
             dirty_bytes,
             mirrored_bytes: log.mirrored_bytes,
             oldest_dirty_seconds,
@@ -119,6 +123,7 @@ impl Totals {
             reads_local: self.reads_local + other.reads_local,
             reads_remote: self.reads_remote + other.reads_remote,
             reads_array: self.reads_array + other.reads_array,
+            recent_reads: self.recent_reads.plus(other.recent_reads),
             dirty_bytes: self.dirty_bytes + other.dirty_bytes,
             mirrored_bytes: self.mirrored_bytes + other.mirrored_bytes,
             oldest_dirty_seconds: self.oldest_dirty_seconds.max(other.oldest_dirty_seconds),
@@ -137,8 +142,8 @@ impl Totals {
         self.reads_array = self.reads_array.saturating_sub(earlier.reads_array);
     }
 
-    pub fn reads(&self) -> u64 {
-        self.reads_local + self.reads_remote + self.reads_array
+    pub fn reads(&self) -> Reads {
+        Reads { local: self.reads_local, remote: self.reads_remote, array: self.reads_array }
     }
 }
 
