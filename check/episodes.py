@@ -3214,6 +3214,101 @@ def _contest(rig, commands, meanwhile):
         return [result.result() and "suspended" not in fates for result in results]
 
 
+def _whole(rig, promises, disk, offset, length):
+    got = []
+
+    def attempt():
+        got[:] = rig.ask(disk, rig.draw.choice(rig.lab.hosts), [(wire.READ, offset, length, b"")]) or []
+        return not got and disk
+
+    rig.insist(promises, "a read", attempt)
+    return got[0]
+
+
+def _overwrite(rig, promises, disk, offset, data):
+    host = rig.draw.choice(rig.lab.hosts)
+    with rig.attached(disk, host) as export:
+        rig.insist(promises, "a write", lambda: rig.ask(export, host, [(wire.WRITE, offset, len(data), data)]) is None and disk)
+
+
+def _restart_holders(rig, disk):
+    rig.settle()
+    row = rig.row(disk)
+    victims = [host for host in [row["owner"], *row["peers"]] if host][: rig.replicas]
+    _crash(rig, victims)
+    rig.lab.start(*victims)
+    rig.settle()
+
+
+@episode(ANY)
+def racing_resets(rig):
+    """Resets to a new image race with deletes of both images. Some are killed, and some suspended while the old image goes."""
+    lab, draw, name = rig.lab, rig.draw, "desktop"
+    rig.up(memory_mib=64)
+    rig.usual_disks(pause=0.1)
+    rig.boot(0)
+    images = {}
+
+    def new_image():
+        image = f"v{len(images)}"
+        images[image] = draw.randbytes(MIB)
+        (rig.folder / image).write_bytes(images[image])
+        rig.must_run([P.RECOVERS], "image", "import", image, str(rig.folder / image))
+        return image
+
+    def sweep():
+        rig.must_run([P.RESET], "disk", "reset", name, "--to", "v0")
+        for image in list(images)[1:]:
+            lab.attempt("image", "delete", image)
+
+    old = new_image()
+    rig.must_run([P.RECOVERS], "disk", "clone", name, "--from", old)
+    for _ in range(6):
+        new, written = new_image(), draw.randbytes(MIB // 2)
+        _overwrite(rig, [P.RESET], name, 0, written)
+        deletes = [["image", "delete", image] for image in [old, new] if image != "v0"]
+        _contest(rig, [["disk", "reset", name, "--to", new], ["disk", "reset", name], *deletes], sweep)
+        states = [written + images[old][MIB // 2 :], images[old], images[new], images["v0"]]
+        rig.observe([P.RESET, P.IMAGE_HELD], _whole(rig, [P.IMAGE_HELD], name, 0, MIB) in states, "it is neither as it was nor an image")
+        old = new_image()
+        rig.must_run([P.RESET, P.INTERRUPTED], "disk", "reset", name, "--to", old)
+        _restart_holders(rig, name)
+        rig.observe([P.IMAGE_HELD], not lab.attempt("image", "delete", old)[0], "its image was deleted")
+        rig.observe([P.RESET], _whole(rig, [P.RESET], name, 0, MIB) == images[old], "a reset has not outlived a crash")
+    rig.must_run([P.DELETE], "disk", "delete", name)
+    rig.must_run([P.IMAGE_HELD], "image", "delete", old)
+    rig.finish()
+
+
+@episode(ANY)
+def growth(rig):
+    """Disks grow under their guests, by commands that race, are killed and are suspended. What is then written at the end must stay."""
+    rig.up(memory_mib=64)
+    rig.usual_disks(pause=0.02)
+    rig.boot(1)
+    rig.put_on_trial(P.GROWTH)
+    ends = {}
+    for disk in ["clone", "blank", "durable", "tiny"]:
+        old = rig.shapes[disk].size
+
+        def grow_and_use(disk=disk, old=old):
+            rig.must_run([P.GROWTH, P.INTERRUPTED], "disk", "resize", disk, "--size", str(old + MIB))
+            rig.stop_guests([disk])
+            ends[disk] = rig.draw.randbytes(MIB // 4)
+            _overwrite(rig, [P.GROWTH], disk, old + MIB - len(ends[disk]), ends[disk])
+            rig.start_guests([disk])
+            rig.must_drain([P.GROWTH], [disk])
+
+        _contest(rig, [["disk", "resize", disk, "--size", str(old + added)] for added in [512, MIB // 2, MIB]], grow_and_use)
+        if disk not in ends:
+            grow_and_use()
+        _restart_holders(rig, disk)
+    for disk, end in ends.items():
+        found = _whole(rig, [P.GROWTH], disk, rig.shapes[disk].size, MIB)
+        rig.observe([P.GROWTH], found == end.rjust(MIB, b"\0"), f"the new part of {disk} is wrong")
+    rig.finish()
+
+
 @episode(ANY)
 def racing_commands(rig):
     """Commands fight over one name. Some are killed, and some suspended until it is a new disk's. It must always mean one whole disk, or nothing."""

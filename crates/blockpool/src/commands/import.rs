@@ -117,7 +117,8 @@ impl Operator {
         };
         let compare = async {
             let head = self.heads_of(*id).await?.current().context("its folder is lost or old")?.clone();
-            compare_home(&self.array, &open_closed(&self.array, *id, &head).await?).await.map(|()| Some(head.base))
+            let view = open_closed(&self.array, *id, &head).await?;
+            self.bars.while_checking(name, compare_home(&self.array, &view)).await.map(|()| Some(head.base))
         };
         compare.await.map_err(|why| {
             anyhow!(

@@ -119,8 +119,12 @@ impl Operator {
     /// The map goes with the release, and then nothing could show that the volume is damaged or old (D13).
     async fn end_plain(&self, disk: &DiskRecord, home: &Volume, head: Head) -> Result<()> {
         self.fence_home_writer(&head).await?;
-        let compared =
-            async { compare_home(&self.array, &open_closed(&self.array, disk.id, &head).await?).await }.await;
+        let compared = self
+            .bars
+            .while_checking(&disk.name, async {
+                compare_home(&self.array, &open_closed(&self.array, disk.id, &head).await?).await
+            })
+            .await;
         self.end_if_unchanged(disk, &head, compared.map(|()| home.id)).await.map(drop)
     }
 

@@ -1,6 +1,6 @@
 //! A host's metrics tell the truth, and the shipped alerts and dashboard use only those.
 
-use crate::harness::{Cluster, MIB, Run, random_bytes, repository, tool, wait_until};
+use crate::harness::{Cluster, MIB, Run, Workload, random_bytes, repository, tool, wait_until};
 use blockpool_lab::cluster::{Metrics, Node};
 use serde_json::{Value, json};
 
@@ -24,6 +24,74 @@ fn selectors(text: &str) -> Vec<(&str, Vec<&str>)> {
         (name, labels.split(", ").filter(|label| label.contains("=\"")).collect())
     };
     starts.map(selector).collect()
+}
+
+/// These have a series for each disk in use, and a test of their own.
+fn is_by_disk(metric: &str) -> bool {
+    metric.starts_with("blockpool_disk_")
+}
+
+#[test]
+fn each_disk_has_exact_series_up_to_a_bound() {
+    let cluster = Cluster::start();
+    cluster.import("golden", &[1; 65536]);
+    let names = Vec::from_iter((0..130).map(|number| format!("vm{number}")));
+    cluster.ok(&format!("disk clone {} --from golden", names.join(" ")));
+    let mut guest = cluster.start_guest(0, "vm99");
+    guest.write(0, &[2; 8192]);
+    guest.flush();
+    (0..3).for_each(|_| drop(cluster.connect(0, "vm99").read(0, 512)));
+    guest.start_write(MIB, &[2; 512]);
+    assert_ne!(guest.reply().unwrap(), 0);
+    let _idle = Vec::from_iter(names.iter().map(|name| cluster.connect(0, name)));
+    wait_until("the host counts every client", || cluster.metrics(0).sum("blockpool_disks_without_series") == 2.0);
+
+    let metrics = cluster.metrics(0);
+    let of =
+        |metric: &str, op: &str| metrics.get(&format!("blockpool_disk_{metric}_total"), &format!("disk=\"vm99\"{op}"));
+    let ops = [",op=\"read\"", ",op=\"write\"", ",op=\"flush\""];
+    assert_eq!(ops.map(|op| of("requests", op)), [3.0, 1.0, 1.0]);
+    assert_eq!(
+        [of("request_bytes", ops[0]), of("request_bytes", ops[1]), of("request_errors", "")],
+        [1536.0, 8192.0, 1.0]
+    );
+    assert_eq!(metrics.series("blockpool_disk_request_errors_total").count(), 128);
+    assert!(metrics.0.lines().filter(|line| is_by_disk(line)).count() <= 128 * 11);
+    for (name, _) in selectors(&dashboard_queries().join("\n")).into_iter().filter(|(name, _)| is_by_disk(name)) {
+        assert!(metrics.sum(name) > 0.0, "the dashboard's {name} is missing");
+    }
+}
+
+#[test]
+fn top_puts_the_busiest_first_and_names_a_missing_host() {
+    let cluster = Cluster::start();
+    cluster.import("golden", &random_bytes(1, 4 * MIB));
+    cluster.ok("disk clone asleep busy closed --from golden");
+    cluster.kill(Node::Host(2)).unwrap();
+    let _asleep = cluster.start_guest(0, "asleep");
+    let busy = Workload::start(cluster.start_guest(1, "busy"), random_bytes(1, 4 * MIB), 2);
+    busy.goes_on();
+    let mut top = Value::Null;
+    wait_until("top has seen reads and writes", || {
+        top = serde_json::from_str(&cluster.ok("top --json")).unwrap();
+        ["read", "write"].iter().all(|op| top["disks"][0][op]["bytes_per_second"].as_f64() > Some(0.0))
+            && top["hosts"].as_array().unwrap().len() == 2
+    });
+    let names =
+        |rows: &str| Vec::from_iter(top[rows].as_array().unwrap().iter().map(|row| row["name"].as_str().unwrap()));
+    assert_eq!((names("disks"), names("hosts")), (vec!["busy", "asleep"], vec!["host-1", "host-0"]), "{top}");
+    assert!(top["hosts"][0]["write"] == top["disks"][0]["write"] && top["missing_hosts"] == json!(["host-2"]), "{top}");
+    assert!(top["disks"][1]["read"]["mean_seconds"].is_null(), "{top}");
+    wait_until("the table has only the busy disk", || {
+        let table = cluster.ok("top --limit 1 --sort bytes");
+        table.contains("\nbusy ") && !table.contains("asleep")
+    });
+    busy.stop();
+
+    let status: Value = serde_json::from_str(&cluster.command(&["status", "--json"]).start().finish().stdout).unwrap();
+    let totals = &status["totals"];
+    assert!(totals["reads_local"] != 0 && totals["recent_reads"]["local"] == totals["reads_local"], "{totals}");
+    assert!(cluster.fails("top --sort size").contains("possible values"));
 }
 
 #[test]
@@ -59,7 +127,8 @@ fn the_alerts_and_the_dashboard_name_only_what_a_host_exports() {
     let (exported, missing): (Vec<_>, Vec<_>) = selectors(&text).into_iter().partition(is_exported);
     // These have a series for each case of their trouble. The tests of the fence agent and of attachments look at them.
     let by_case = ["blockpool_unfenced_disks", "blockpool_handover_wait_seconds", "blockpool_stranded_attachments"];
-    let missing: Vec<_> = missing.into_iter().filter(|(name, _)| !by_case.contains(name)).collect();
+    let missing: Vec<_> =
+        missing.into_iter().filter(|(name, _)| !by_case.contains(name) && !is_by_disk(name)).collect();
     assert!(missing.is_empty() && exported.len() > 30, "missing: {missing:?}");
 }
 

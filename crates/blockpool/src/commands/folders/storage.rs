@@ -1,6 +1,7 @@
 //! The array, or a backup of its folder, as the store sees it.
 
 use super::BLOCK;
+use crate::commands::bars::count_read;
 use anyhow::{Context, Result, anyhow, ensure};
 use blockpool_array::{Array, Error, LocalFolders, identity_link};
 use blockpool_block::{
@@ -127,6 +128,7 @@ impl Storage {
     /// One block for each address. A hole isn't read.
     pub async fn blocks(&self, volume: &Volume, blocks: Range<u64>) -> Result<Vec<Block>, Error> {
         let bytes = blocks.start * BLOCK..blocks.end * BLOCK;
+        count_read(bytes.end - bytes.start);
         if self.next_data(volume, bytes.start).await?.is_none_or(|data| data >= bytes.end) {
             return Ok(blocks.map(|_| Block::ZERO).collect());
         }
@@ -154,6 +156,9 @@ impl Storage {
 
 impl Io for Storage {
     async fn folder(&self, op: FolderOp, _: Purpose) -> FolderResult {
+        if let FolderOp::Read { bytes, .. } = &op {
+            count_read(bytes.end - bytes.start);
+        }
         match self.clone() {
             Storage::Array(array) => array.folder(op).await,
             Storage::Backup(backup) if op.only_looks() => self.compute(move || backup.folders.run(&op)).await,

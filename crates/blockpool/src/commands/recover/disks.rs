@@ -4,7 +4,7 @@ use super::daemons::Roll;
 use crate::commands::folders::{open_at_end, open_closed};
 use crate::commands::heads::Glance;
 use crate::commands::records::follow_folder;
-use crate::commands::some_of;
+use crate::commands::{Bars, some_of};
 use blockpool_array::Array;
 use blockpool_block::{DiskId, DiskRecord, Hold, Image};
 use blockpool_disk::{Head, Tenure, Trouble};
@@ -46,7 +46,8 @@ enum State {
 impl Disks {
     pub async fn look(array: &Array, records: Vec<DiskRecord>, roll: &Roll, folder_is_current: bool) -> Disks {
         let looks = Vec::from_iter(records.into_iter().map(|record| look(array, record, roll, folder_is_current)));
-        Disks(stream::iter(looks).buffered(DISKS_AT_ONCE).collect().await)
+        let bar = Bars::Shown.disks("reading", looks.len());
+        Disks(stream::iter(looks).buffered(DISKS_AT_ONCE).inspect(|_| bar.inc(1)).collect().await)
     }
 
     /// A layered disk that can't be read may have been reset to any of these images (D15).

@@ -38,12 +38,12 @@ pub struct Checked {
 type Images = Map<ImageId, Vec<BlockRange>>;
 
 pub async fn check_disks(source: Source<'_>, names: &[String], bars: Bars) -> Vec<Checked> {
-    let (mut images, mut all, bar) = (Images::default(), Vec::new(), bars.disks("checking", names.len()));
+    let (mut images, mut all) = (Images::default(), Vec::new());
     for name in names {
-        let checked = check_at_rest(source, name, &mut images).await;
+        let what = format!("{name} ({} of {})", all.len() + 1, names.len());
+        let checked = bars.while_checking(&what, check_at_rest(source, name, &mut images)).await;
         let checked = checked.unwrap_or_else(|why| Checked { error: Some(format!("{why:#}")), ..Checked::default() });
         all.push(Checked { name: name.clone(), ..checked });
-        bar.inc(1);
     }
     all
 }

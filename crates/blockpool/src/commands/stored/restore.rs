@@ -108,7 +108,8 @@ async fn copy(
         let now = source.open(&restore.name, restore.snapshot.as_deref(), restore.tolerance).await?;
         ensure!(now.position() == disk.position(), "it has changed while it was read, so that folder is no snapshot");
     }
-    let head = folder.publish(disk.switches).await?;
+    bar.finish_and_clear();
+    let head = operator.bars.while_checking(&claimed.name, folder.publish(disk.switches)).await?;
     if let Some(home) = &description.home {
         claims.finish_filling(&home.volume).await?;
     }
