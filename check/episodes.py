@@ -3299,13 +3299,16 @@ def growth(rig):
             rig.start_guests([disk])
             rig.must_drain([P.GROWTH], [disk])
 
-        _contest(rig, [["disk", "resize", disk, "--size", str(old + added)] for added in [512, MIB // 2, MIB]], grow_and_use)
+        sizes = rig.grown_sizes[disk] = [old + added for added in [0, 512, MIB // 2, MIB]]
+        _contest(rig, [["disk", "resize", disk, "--size", str(size)] for size in sizes[1:]], grow_and_use)
         if disk not in ends:
             grow_and_use()
         _restart_holders(rig, disk)
     for disk, end in ends.items():
         found = _whole(rig, [P.GROWTH], disk, rig.shapes[disk].size, MIB)
         rig.observe([P.GROWTH], found == end.rjust(MIB, b"\0"), f"the new part of {disk} is wrong")
+    rig.stop_watching()
+    rig.grown_sizes = {disk: sizes[-1:] for disk, sizes in rig.grown_sizes.items()}
     rig.finish()
 
 

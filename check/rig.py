@@ -96,6 +96,7 @@ class Rig:
         self._next_layouts = itertools.cycle(random.Random(f"{seed} {backend} {replicas}").sample(["plain", "layered"], 2))
 
     # Setting the scene
+        self.grown_sizes = {}  # Those that a disk may have, if it is larger than the part that its guest uses.
 
     def up(self, spare_hosts=2, memory_mib=16, iops=20000, etcd_members=1, settings=(), latency_ms=5, racks=None):
         self._memory_mib = memory_mib
@@ -479,7 +480,7 @@ class Rig:
 
     def _file_content(self, disk, path, flags=0):
         shape, runs, buffer = self.shapes[disk], [], mmap.mmap(-1, 1 << 20)
-        if path.stat().st_size != shape.size:
+        if path.stat().st_size not in self.grown_sizes.get(disk, [shape.size]):
             return [["a file of the wrong size", shape.cells]]
         file = os.open(path, os.O_RDONLY | flags)
         for piece in shape.pieces():

@@ -102,7 +102,7 @@ fn summary(top: &Top) -> String {
 }
 
 fn rate_cells(rate: Rate) -> [String; 3] {
-    let latency = rate.mean_seconds.map_or("-".into(), |seconds| format!("{:.2} ms", seconds * 1e3));
+    let latency = rate.mean_seconds.map_or("-".into(), |seconds| format!("{:.3} ms", seconds * 1e3));
     [format!("{:.0}", rate.requests_per_second.ceil()), bytes(rate.bytes_per_second as u64), latency]
 }
 

@@ -60,8 +60,8 @@ impl Operator {
         ensure!(clones == 0, "image {name} is in use by {clones} clones; delete or release them first");
         ensure!(
             holders.is_empty(),
-            "image {name} is needed by a snapshot or an unfinished reset of {}; delete that snapshot, or run `blockpool \
-             disk reset` on that disk with another image",
+            "image {name} is needed by a snapshot or an unfinished reset of {}; delete that snapshot, or withdraw the \
+             reset by switching that disk's auto-reset off",
             some_of(&holders)
         );
         self.ensure_no_clients(name).await?;

@@ -95,6 +95,10 @@ fn a_rollout_leaves_running_vms_alone() {
     cluster.ok("disk reset --clones-of new --to old");
     assert!(cluster.disk("pooled")["next_image"].is_null());
     cluster.ok("disk reset pooled --to new");
+    cluster.ok("disk auto-reset pooled off");
+    assert!(cluster.disk("pooled")["next_image"].is_null());
+    cluster.ok("disk auto-reset pooled on");
+    cluster.ok("disk reset pooled --to new");
     cluster.stop_guest(pooled, "pooled");
     cluster.ok("disk reset pooled");
     assert_reads(&cluster, "pooled", &new);
@@ -138,6 +142,7 @@ fn a_recovery_finds_the_new_image_and_the_mark() {
     let (cluster, _, mut new) = with_images();
     cluster.ok("disk clone closed open --from old");
     cluster.ok("disk auto-reset closed on");
+    cluster.ok("disk snapshot closed before");
     cluster.ok("disk reset --clones-of old --to new");
     cluster.ok("drain closed");
     let _guest = cluster.start_guest(0, "open");
@@ -152,6 +157,8 @@ fn a_recovery_finds_the_new_image_and_the_mark() {
     }
     assert!(cluster.fails("image delete new").contains("2 clones"));
     cluster.ok("disk reopen open --accept-data-loss");
+    assert!(cluster.fails("image delete old").contains("a snapshot"));
+    cluster.ok("disk delete-snapshot closed before");
     cluster.ok("image delete old");
     assert_reads(&cluster, "closed", &new);
     cluster.write(0, "open", MIB, &[1; 4096]);

@@ -51,6 +51,7 @@ procedures! {
     running_vms::a_disk_follows_its_vm_through_starts_and_migrations: OPERATIONS, ["Attachments"];
     running_vms::a_vm_on_an_overlay_outlives_a_restart: OPERATIONS, ["A qcow2 overlay on an image"];
     running_vms::an_image_is_indexed_and_warmed: OPERATIONS, ["Indexes, and new versions of an image"];
+    running_vms::desktops_are_reset_and_a_disk_grows: OPERATIONS, ["Resetting desktops", "Growing a disk"];
     running_vms::disks_are_deleted_and_their_neighbours_spared: OPERATIONS, ["Deleting disks"];
     running_vms::files_are_adopted_backed_up_and_released: OPERATIONS, ["Existing disks and backups"];
     running_vms::blockpool_is_taken_out: OPERATIONS, ["Taking blockpool out"];

@@ -150,6 +150,26 @@ pub fn an_image_is_indexed_and_warmed(guide: &Procedure) {
     site.assert_file_holds("array/desktop", &desktop_image());
 }
 
+pub fn desktops_are_reset_and_a_disk_grows(guide: &Procedure) {
+    let site = Site::install();
+    let ([vm1, vm2, vm3], patched) = (start_guests(&site), random_bytes(2, DISK_BYTES));
+    site.detach(&vm1.stop().0);
+    site.run(guide.next("auto-reset"));
+    site.assert_holds("hv3", "vm1", &desktop_image());
+
+    fs::write(site.home(ANY).join("patched.raw"), &patched).unwrap();
+    site.sh(ANY, "blockpool image import desktop-2 patched.raw");
+    site.run(guide.next("--clones-of"));
+    site.assert_holds("hv2", "vm1", &patched);
+    vm2.goes_on();
+    assert_eq!(site.disk("vm2")["next_image"], "desktop-2");
+
+    site.run(guide.next("disk resize").with("80G", &(2 * DISK_BYTES).to_string()));
+    vm3.goes_on();
+    site.assert_holds("hv1", "vm3", &[vm3.stop().1, vec![0; DISK_BYTES]].concat());
+    assert_nothing_lost(&site, "array", [vm2]);
+}
+
 pub fn disks_are_deleted_and_their_neighbours_spared(guide: &Procedure) {
     let site = Site::install();
     let [vm1, vm2, vm3] = start_guests(&site);
