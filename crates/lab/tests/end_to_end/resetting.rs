@@ -1,11 +1,17 @@
 //! `disk reset` (D12, D15).
 
-use crate::harness::{Cluster, MIB, assert_same, random_bytes, wait_until};
+use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, wait_until};
+use blockpool_lab::abilities::Ability;
+use blockpool_lab::array::MountFault;
 use blockpool_lab::cluster::Backend;
 
 /// With the images `old`, of 1 MiB, and `new`, of 2.
 fn with_images() -> (Cluster, Vec<u8>, Vec<u8>) {
-    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
+    with_images_on(Backend::Files)
+}
+
+fn with_images_on(backend: Backend) -> (Cluster, Vec<u8>, Vec<u8>) {
+    let cluster = Cluster::with(|spec| spec.backend = backend);
     let (old, new) = (random_bytes(1, MIB), random_bytes(2, 2 * MIB));
     cluster.import("old", &old);
     cluster.import("new", &new);
@@ -164,4 +170,27 @@ fn a_recovery_finds_the_new_image_and_the_mark() {
     cluster.write(0, "open", MIB, &[1; 4096]);
     new[MIB..][..4096].fill(1);
     assert_reads(&cluster, "open", &new);
+}
+
+#[test]
+fn both_images_are_held_while_an_interrupted_reset_may_still_land() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let (cluster, _, new) = with_images_on(Backend::Mount);
+    cluster.ok("disk clone vm --from old");
+    let at_first = cluster.disk("vm")["epoch"].clone();
+    cluster.break_mount(MountFault::LateWrites, cluster.segments_of("vm")).unwrap();
+    let reset = cluster.command(&["disk", "reset", "vm", "--to", "new"]).start();
+    wait_until("a host has begun the reset", || cluster.disk("vm")["epoch"] != at_first);
+    reset.signal(rustix::process::Signal::STOP);
+    assert!(cluster.fails("image delete new").contains("unfinished reset of vm"));
+    assert!(cluster.fails("image delete old").contains("1 clones"));
+
+    cluster.heal_mounts(None).unwrap();
+    wait_until("the reset has landed", || cluster.connect(0, "vm").read(0, 4096) == new[..4096]);
+    drop(reset);
+    cluster.ok("image delete old");
+    assert!(cluster.fails("image delete new").contains("1 clones"));
+    assert_reads(&cluster, "vm", &new);
 }
