@@ -33,4 +33,6 @@ Its fingerprint shows that (D1), so it is unreadable and never wrong.
 A LUN that the array has grown may have old data in its new part. The disk would read zeros there, but the volume would no longer be the disk (D13). Zeroing it would be another unfenced write, so the command refuses.
 A host that has not rescanned the LUN would take it for shrunk, so each running host is asked first.
 
+The stand-in array first grew a volume by adding a layer. The episode `growth` failed on that, since its file was then no longer the volume, and `disk export --from` reads the file. It now grows in place.
+
 A resize took 0.10 to 0.14 s, plain and layered, to 2 GiB, 1 TiB and 7 TiB, on the lab of [the resets](resetting-disks.md#figures).

@@ -141,6 +141,15 @@ impl Layer {
         self.write_journal()
     }
 
+    /// To at least this size.
+    pub fn grow(&mut self, size_bytes: u64) -> io::Result<()> {
+        let header = Header { size_bytes: size_bytes.max(self.header.size_bytes), ..self.header };
+        self.file.set_len(header.size_bytes)?;
+        self.journal.write_all_at(&postcard::to_stdvec(&header).map_err(io::Error::other)?, 0)?;
+        self.header = header;
+        Ok(())
+    }
+
     /// The blocks that this layer has, whatever its base holds.
     pub fn written(&self) -> RoaringTreemap {
         &self.stored | self.patterns.keys().collect::<RoaringTreemap>()

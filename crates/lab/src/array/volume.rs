@@ -99,11 +99,9 @@ impl Volume {
     }
 
     pub fn grow(&mut self, size_bytes: u64) -> io::Result<()> {
-        if size_bytes > self.top.header.size_bytes {
-            let header = Header { size_bytes, base: Base::Layer(self.top.id) };
-            self.top = self.shelf.add_layer(&self.name, header, Some(self.top.clone()))?;
-        }
-        Ok(())
+        // A generated image has no end of its own, so it becomes the base of a new layer.
+        let _generated = matches!(self.top.header.base, Base::Generated { .. }).then(|| self.top.clone());
+        self.own_layer()?.grow(size_bytes)
     }
 
     /// The blocks written since the volume was created, or cloned, or last had a clone made of it.
