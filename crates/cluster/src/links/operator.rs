@@ -3,8 +3,8 @@
 use super::frame::{read_json, write_json};
 use super::health::ArrayHealth;
 use super::hello::{CallFor, greet};
-use crate::tls::{Credentials, Serial};
 use super::traffic::{ExportTraffic, Reads};
+use crate::tls::{Credentials, Serial};
 use blockpool_block::{DiskId, DiskRecord, Fingerprint, Image, Incarnation, SessionId, Token, Volume};
 use blockpool_disk::{Command, CommandError, Outcome};
 use blockpool_host::DiskBoot;

@@ -180,7 +180,7 @@ fn both_images_are_held_while_an_interrupted_reset_may_still_land() {
     let (cluster, _, new) = with_images_on(Backend::Mount);
     cluster.ok("disk clone vm --from old");
     let at_first = cluster.disk("vm")["epoch"].clone();
-    cluster.break_mount(MountFault::LateWrites, cluster.segments_of("vm")).unwrap();
+    cluster.break_mount(MountFault::Full, cluster.segments_of("vm")).unwrap();
     let reset = cluster.command(&["disk", "reset", "vm", "--to", "new"]).start();
     wait_until("a host has begun the reset", || cluster.disk("vm")["epoch"] != at_first);
     reset.signal(rustix::process::Signal::STOP);
