@@ -4,12 +4,17 @@ use blockpool_block::Time;
 use rustix::time::{self, ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
 
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
 pub fn now() -> Time {
     let reading = time::clock_gettime(ClockId::Boottime);
     Time { nanos: reading.tv_sec.cast_unsigned() * NANOS_PER_SECOND + reading.tv_nsec.cast_unsigned() }
+}
+
+pub fn thread_cpu_time() -> Duration {
+    time::clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
 
 /// A descriptor that becomes readable at a given time.

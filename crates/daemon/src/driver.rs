@@ -1,11 +1,9 @@
-//! The loop that owns the host and every established socket. A request is read, served, mirrored and answered here,
-//! without waking another thread.
+//! The loop that owns the host. Unless it is full, a request is read, served, mirrored and answered here, without
+//! waking another thread.
 
 use super::activity::Activity;
 use super::array_watch::ArrayWatch;
 use super::background_io::BackgroundIo;
-use super::bulk::{Bulk, Job};
-use super::clients::Clients;
 use super::clock::{self, Alarm};
 use super::errands::Errands;
 use super::heap::Heap;
@@ -13,10 +11,11 @@ use super::mailbox::{Event, Mailbox};
 use super::metrics::Snapshot;
 use super::overrun::Overrun;
 use super::process;
+use super::shards::{Layout, Shards};
 use blockpool_array::Outcome;
 use blockpool_block::{ArrayResult, FolderError, Incarnation, Map, Time};
-use blockpool_cluster::links::{HostStatus, Lane, Links, Reads};
-use blockpool_cluster::socket::{Buffers, Interest, Poller, Readiness};
+use blockpool_cluster::links::{HostStatus, Reads};
+use blockpool_cluster::socket::{Poller, Readiness};
 use blockpool_disk::EtcdReply;
 use blockpool_host::{Host, Input, Output};
 use std::io;
@@ -24,12 +23,11 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 
-const MAILBOX_TOKEN: u64 = 0;
-const ALARM_TOKEN: u64 = 1;
-const FIRST_CLIENT_TOKEN: u64 = 2;
-/// Clients' connections are numbered by their tokens, which stay below this.
+/// The shards have the lower ones.
+const MAILBOX_TOKEN: u64 = u64::MAX;
+const ALARM_TOKEN: u64 = u64::MAX - 1;
+/// Clients' connections have lower numbers.
 const FIRST_ERRAND: u64 = 1 << 62;
-const FIRST_LINK_TOKEN: u64 = 1 << 63;
 
 const TIDY_INTERVAL: Duration = Duration::from_secs(60);
 /// How soon a command is cancelled once its asker has gone, and a handover is noticed.
@@ -47,9 +45,7 @@ enum Phase {
 
 pub struct Driver {
     host: Host,
-    clients: Clients,
-    links: Links,
-    bulk: Bulk,
+    shards: Shards,
     background: BackgroundIo,
     /// The host's requests that the array has yet to answer, by tag.
     at_array: Map<u64, AbortHandle>,
@@ -57,7 +53,6 @@ pub struct Driver {
     mailbox: Mailbox,
     poller: Poller,
     alarm: Alarm,
-    buffers: Buffers,
     phase: Phase,
     errands: Errands,
     next_review: Time,
@@ -87,7 +82,7 @@ pub fn block_bytes(memory_bytes: usize) -> usize {
 }
 
 impl Driver {
-    /// Its own buffers and the array's threads come out of `config.memory_bytes`.
+    /// Its own buffers, its workers and the array's threads come out of `config.memory_bytes`.
     pub fn new(
         name: &str,
         config: blockpool_host::Config,
@@ -98,20 +93,17 @@ impl Driver {
         poller.add(&mailbox, MAILBOX_TOKEN)?;
         poller.add(&alarm, ALARM_TOKEN)?;
         let (id, memory_bytes) = (config.me, config.memory_bytes);
-        let buffer_bytes = buffer_bytes(memory_bytes);
-        let store_bytes = block_bytes(memory_bytes) - background.array.memory_of_threads();
+        let layout = Layout::for_this_machine(memory_bytes);
+        let store_bytes = block_bytes(memory_bytes) - background.array.memory_of_threads() - layout.memory_bytes();
         Ok(Driver {
             host: Host::new(blockpool_host::Config { memory_bytes: store_bytes, ..config }, now),
-            clients: Clients::new(poller.clone(), FIRST_CLIENT_TOKEN.., buffer_bytes),
-            links: Links::new(id, poller.clone(), FIRST_LINK_TOKEN..),
-            bulk: Bulk::start(id, mailbox.clone())?,
+            shards: Shards::new(id, layout, buffer_bytes(memory_bytes), poller.clone(), &mailbox)?,
             at_array: Map::default(),
             array_watch: ArrayWatch::new(background.array.has_separate_volumes()),
             background,
             mailbox,
             poller,
             alarm,
-            buffers: Buffers::default(),
             phase: Phase::Serving,
             errands: Errands::new(FIRST_ERRAND..),
             next_review: now,
@@ -131,41 +123,40 @@ impl Driver {
 
     /// Until [`Event::Exit`].
     pub fn run(&mut self, mut heap: Heap) -> io::Result<()> {
-        let mut found = Readiness::default();
+        let (mut found, mut in_shard) = (Readiness::default(), Readiness::default());
         while !matches!(self.phase, Phase::Exiting) {
+            self.shards.balance(clock::now())?;
             self.settle();
             heap.keep_ahead(clock::now());
             let may_sleep = self.keep_time()?;
             self.poller.wait(&mut found, may_sleep)?;
-            for (token, ready) in found.iter() {
-                self.handle_ready(token, ready);
+            for (token, _) in found.iter() {
+                match token {
+                    MAILBOX_TOKEN => self.mailbox.take_all().into_iter().for_each(|event| self.handle_event(event)),
+                    ALARM_TOKEN => self.alarm.acknowledge(),
+                    shard => self.serve(shard as usize, &mut in_shard)?,
+                }
                 self.exchange_with_host();
+                self.shards.feed_workers();
             }
         }
         Ok(())
     }
 
-    fn handle_ready(&mut self, token: u64, ready: Interest) {
-        match token {
-            MAILBOX_TOKEN => self.mailbox.take_all().into_iter().for_each(|event| self.handle_event(event)),
-            ALARM_TOKEN => self.alarm.acknowledge(),
-            FIRST_LINK_TOKEN.. => self.links.handle_ready(token, ready, &mut self.buffers),
-            _ => self.clients.handle_ready(token, ready, &mut self.buffers),
+    fn serve(&mut self, shard: usize, found: &mut Readiness) -> io::Result<()> {
+        self.shards.poll(shard, found)?;
+        for (token, ready) in found.iter() {
+            self.shards.handle_ready(shard, token, ready);
+            self.exchange_with_host();
         }
+        Ok(())
     }
 
-    /// Writes what the turn produced, with one system call for each socket. Links go first: their answers take longest.
+    /// Writes what the turn produced.
     fn settle(&mut self) {
-        loop {
+        self.exchange_with_host();
+        while self.shards.flush() {
             self.exchange_with_host();
-            self.links.flush();
-            while let Some(dial) = self.links.poll_dial() {
-                self.background.dial(dial);
-            }
-            if !self.clients.flush() && !self.links.has_input() {
-                self.bulk.flush();
-                return;
-            }
         }
     }
 
@@ -174,8 +165,7 @@ impl Driver {
         let now = clock::now();
         if self.next_tidy <= now {
             self.next_tidy = now + TIDY_INTERVAL;
-            self.links.forget_idle_routes();
-            self.bulk.post(Job::Tidy);
+            self.shards.forget_idle_routes();
         }
         if let Some(bytes) = self.overrun.check(now) {
             self.host.withhold_memory(bytes);
@@ -198,10 +188,9 @@ impl Driver {
     /// Looks for what no event tells of.
     fn review(&mut self, now: Time) {
         self.errands.end_abandoned().for_each(|input| self.host.handle(now, input));
-        self.clients.note_handovers(|disk| self.host.known_head(disk).map(|head| head.attachments));
-        self.clients.close_stalled(now);
+        self.shards.review_clients(|disk| self.host.known_head(disk).map(|head| head.attachments));
         self.activity.review(now, || Reads::of(&self.host.status()));
-        let probes = self.array_watch.poll_probes(now, || self.clients.probes());
+        let probes = self.array_watch.poll_probes(now, || self.shards.probes());
         probes.into_iter().for_each(|probe| self.background.probe(probe));
         if let Some(session) = self.background.array.session_of_dead_writer() {
             self.host.handle(now, Input::SessionEnded(session));
@@ -211,7 +200,7 @@ impl Driver {
     fn exchange_with_host(&mut self) {
         loop {
             let mut now = None;
-            while let Some(input) = self.links.poll_input().or_else(|| self.clients.poll_input()) {
+            while let Some(input) = self.shards.poll_input() {
                 // All of these were received before the first is handled, as R9 needs.
                 self.host.handle(*now.get_or_insert_with(clock::now), input);
             }
@@ -231,10 +220,9 @@ impl Driver {
                 self.tell_host(disconnect);
             }
             Output::Close { connection } if connection.0 >= FIRST_ERRAND => self.errands.handle_close(connection),
-            Output::Reply { id, reply } => self.clients.handle_reply(id, reply),
-            Output::Close { connection } => self.clients.close(connection),
-            Output::Send { to, message } if Lane::of(&message) == Lane::Bulk => self.bulk.send(to, message),
-            Output::Send { to, message } => self.links.send(to, message),
+            Output::Reply { id, reply } => self.shards.reply(id, reply),
+            Output::Close { connection } => self.shards.close(connection),
+            Output::Send { to, message } => self.shards.send(to, message),
             Output::Array { tag, op } => {
                 self.array_watch.handle_request(clock::now(), tag, &op);
                 self.at_array.insert(tag, self.background.array(tag, op));
@@ -254,7 +242,7 @@ impl Driver {
                 if let Phase::Leaving(waiting) = &mut self.phase {
                     waiting.drain(..).for_each(|waiter| waiter.send(()).unwrap_or(()));
                     self.phase = Phase::Left;
-                    self.clients.close_all();
+                    self.shards.close_all();
                 }
             }
         }
@@ -264,22 +252,14 @@ impl Driver {
         match event {
             Event::Client(stream, mut client) if matches!(self.phase, Phase::Serving) => {
                 client.export.meter = self.activity.meter(clock::now(), &client.export.name, client.export.disk());
-                if let Err(error) = self.clients.add(stream, *client, &mut self.buffers) {
+                if let Err(error) = self.shards.add_client(stream, *client) {
                     tracing::warn!(%error, "turning a client away");
                 }
             }
             Event::Client(..) => {}
             Event::Dial(dial) => self.background.dial(dial),
-            Event::Dialled(dial, outcome) if dial.lane == Lane::Bulk => self.bulk.post(Job::Dialled(dial, outcome)),
-            Event::Answered(greeted) if greeted.lane == Lane::Bulk => self.bulk.post(Job::Answered(greeted)),
-            Event::Delivery(mut delivery) => {
-                delivery.inputs.drain(..).for_each(|input| self.tell_host(input));
-                blockpool_block::stock_spares();
-            }
-            Event::Dialled(dial, outcome) => {
-                self.links.handle_dialled(dial, outcome.map(|greeted| *greeted), &mut self.buffers);
-            }
-            Event::Answered(greeted) => self.links.handle_answered(*greeted, &mut self.buffers),
+            Event::Dialled(dial, outcome) => self.shards.handle_dialled(dial, outcome),
+            Event::Answered(greeted) => self.shards.handle_answered(greeted),
             Event::Members(members) => {
                 (self.about.members, self.about.cells) = (members.list.len(), members.cell.count());
                 self.tell_host(Input::Members(members));
@@ -306,6 +286,7 @@ impl Driver {
             Event::Probed(probe, result) => self.array_watch.handle_probed(clock::now(), &probe, &result),
             Event::Snapshot(asker) => drop(asker.send(self.snapshot())),
             Event::Command(disk, command, asker) => {
+                self.catch_up_with_clients();
                 let input = self.errands.begin_command(disk, command, asker);
                 self.tell_host(input);
             }
@@ -314,12 +295,12 @@ impl Driver {
                 self.errands.read_first_block(disk, *head, asker).into_iter().for_each(|input| self.tell_host(input));
             }
             Event::HangUp(token, operator) => {
-                self.clients.hang_up_on(token);
+                self.shards.hang_up_on(token);
                 _ = operator.send(());
             }
-            Event::HasClient(token, operator) => drop(operator.send(self.clients.has_client(token))),
             Event::Images(images) => self.tell_host(Input::Images(images)),
             Event::Boots(disk, operator) => drop(operator.send(self.host.boots_of(disk))),
+            Event::HasClient(token, operator) => drop(operator.send(self.shards.has_client(token))),
             Event::Warm(image, operator) => {
                 self.tell_host(Input::Warm(image));
                 _ = operator.send(());
@@ -334,11 +315,16 @@ impl Driver {
                     self.phase = Phase::Lingering;
                     self.tell_host(Input::Linger);
                 }
-                _ = asker.send(self.clients.has_guests());
+                _ = asker.send(self.shards.has_guests());
             }
             Event::Leave(waiter) => self.leave(waiter),
             Event::Exit => self.phase = Phase::Exiting,
         }
+    }
+
+    fn catch_up_with_clients(&mut self) {
+        self.shards.catch_up_with_clients().expect("polling the driver's own descriptors can't fail");
+        self.exchange_with_host();
     }
 
     fn tell_host(&mut self, input: Input) {
@@ -349,7 +335,7 @@ impl Driver {
         match &mut self.phase {
             Phase::Serving | Phase::Lingering => {
                 self.phase = Phase::Leaving(vec![waiter]);
-                self.exchange_with_host();
+                self.catch_up_with_clients();
                 self.tell_host(Input::Leave);
             }
             Phase::Leaving(waiting) => waiting.push(waiter),
@@ -369,8 +355,8 @@ impl Driver {
             cells: self.about.cells,
             memory_bytes: self.about.memory_bytes,
             rss_bytes: usage.rss_bytes,
-            clients: self.clients.count_by_export(),
-            longest_waits: self.clients.longest_waits(clock::now()),
+            clients: self.shards.count_by_export(),
+            longest_waits: self.shards.longest_waits(clock::now()),
             array: self
                 .array_watch
                 .health(clock::now())
@@ -383,8 +369,8 @@ impl Driver {
         Snapshot {
             status,
             usage,
-            clients: self.clients.stats(),
-            links: self.links.stats() + self.bulk.stats(),
+            clients: self.shards.client_stats(),
+            links: self.shards.link_stats(),
             background: self.background.stats,
         }
     }

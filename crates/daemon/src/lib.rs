@@ -1,9 +1,9 @@
 //! `blockpool host`: drives one host's state machines with real sockets and clocks.
 //!
-//! Three threads do nearly all the work. The `driver` owns the host, and every socket that a request waits on. The
-//! `bulk` thread carries what is fetched ahead. The background thread runs what is slow or rare: most `handshakes`,
-//! the array, etcd and dialling (`background_io`), and the metrics page. A few more threads compress batches
-//! (`compute`). All report through the `mailbox`.
+//! The `driver` owns the host, and serves the sockets that requests wait on. While it is full, it lends `shards` of
+//! them to workers. The background thread runs what is slow or rare: most `handshakes`, the array, etcd and dialling
+//! (`background_io`), and the metrics page. A few more threads compress batches (`compute`). Those report through the
+//! `mailbox`.
 
 mod acceptor;
 mod access;
@@ -11,7 +11,6 @@ mod activity;
 mod addresses;
 mod array_watch;
 mod background_io;
-mod bulk;
 mod catalog;
 mod clients;
 mod clock;
@@ -40,6 +39,7 @@ mod overrun;
 mod process;
 mod recovery;
 mod revocations;
+mod shards;
 mod sweeper;
 #[cfg(test)]
 mod testing;

@@ -1,7 +1,6 @@
 //! How other threads reach the one that owns the host.
 
 use super::array_watch::{Probe, Probed};
-use super::bulk::Delivery;
 use super::errands::{BlockAsker, CommandAsker};
 use super::metrics::Snapshot;
 use super::opened::Opened;
@@ -55,9 +54,7 @@ pub enum Event {
     Linger(oneshot::Sender<bool>),
     /// Answered once nothing depends on this host.
     Leave(oneshot::Sender<()>),
-    /// From the bulk thread.
     Dial(Dial),
-    Delivery(Delivery),
     Exit,
 }
 
@@ -90,6 +87,10 @@ impl<E> Mailbox<E> {
         let (sender, answer) = oneshot::channel();
         self.post(question(sender));
         answer.await.ok()
+    }
+
+    pub fn len(&self) -> usize {
+        self.events().len()
     }
 
     pub fn take_all(&self) -> Vec<E> {

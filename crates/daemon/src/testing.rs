@@ -1,7 +1,11 @@
 //! What several modules' tests share.
 
+use crate::access::{Access, Transport};
+use crate::opened::Opened;
 use blockpool_block::DiskId;
 use blockpool_disk::Head;
+use blockpool_host::Export;
+use blockpool_nbd::{ExportInfo, Negotiated, ReplyStyle};
 use blockpool_store::testing::MemoryArray;
 use blockpool_store::{Description, Epoch};
 
@@ -11,4 +15,26 @@ pub fn first_head() -> Head {
     let (array, epoch) = (MemoryArray::new(), Epoch { number: 1, nonce: 0 });
     let base = futures::executor::block_on(blockpool_store::create(&array, DiskId(1), epoch, description));
     Head::first(epoch, base.unwrap())
+}
+
+pub const DISK_BYTES: u64 = 1 << 30;
+
+/// A client of the disk `vm` that has finished its handshake.
+pub fn negotiated(disk: u64, access: Access, via: Transport) -> Negotiated<Opened> {
+    let export =
+        blockpool_disk::Export { disk: DiskId(disk), head: first_head(), token: access.token(), snapshot: None };
+    let (export, volumes) = (Export::Disk(Box::new(export)), Vec::new());
+    let export = Opened {
+        name: "vm".into(),
+        export,
+        volumes,
+        access,
+        via,
+        snapshots: Vec::new(),
+        home_lock: None,
+        meter: Default::default(),
+        _opening: Default::default(),
+    };
+    let info = ExportInfo { size_bytes: DISK_BYTES, read_only: false, multi_conn: true };
+    Negotiated { export, info, style: ReplyStyle::Simple, contexts: Vec::new() }
 }

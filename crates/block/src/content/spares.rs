@@ -18,6 +18,7 @@ static SHARED: Mutex<Vec<Batch>> = Mutex::new(Vec::new());
 
 thread_local! {
     static OWN: RefCell<Batch> = const { RefCell::new(Vec::new()) };
+    static RESERVED: RefCell<Vec<Batch>> = const { RefCell::new(Vec::new()) };
 }
 
 fn shared() -> MutexGuard<'static, Vec<Batch>> {
@@ -27,7 +28,7 @@ fn shared() -> MutexGuard<'static, Vec<Batch>> {
 pub(super) fn take() -> Option<Arc<Hashed>> {
     OWN.with_borrow_mut(|own| {
         if own.is_empty() {
-            *own = shared().pop()?;
+            *own = RESERVED.with_borrow_mut(Vec::pop).or_else(|| shared().pop())?;
         }
         own.pop()
     })
@@ -54,4 +55,14 @@ pub fn stock_spares() {
         let batch = (0..BATCH).map(|_| Hashed::blank()).collect();
         shared().push(batch);
     }
+}
+
+/// Sets stocked spares aside, so that this thread can make so many blocks whatever others take. Says whether there
+/// were enough.
+pub fn reserve_spares(blocks: usize) -> bool {
+    RESERVED.with_borrow_mut(|reserved| {
+        let lacking = blocks.div_ceil(BATCH).saturating_sub(reserved.len());
+        reserved.extend((0..lacking).map_while(|_| shared().pop()));
+        reserved.len() * BATCH >= blocks
+    })
 }

@@ -62,7 +62,7 @@ type Welcome = Result<(), String>;
 
 /// A connection whose other end is known to be one incarnation, for as long as it lasts.
 pub struct Greeted {
-    pub(super) peer: Incarnation,
+    pub peer: Incarnation,
     pub lane: Lane,
     pub(super) stream: TlsStream<TcpStream>,
     pub(super) pass: Option<Pass>,

@@ -1,7 +1,7 @@
 //! A host's port: links to other hosts over mutual TLS, and the operator's questions.
 //!
-//! Connections are dialled and answered by async code. Once greeted, a link moves to the thread that owns the host,
-//! so that no message which a request waits for crosses threads. The bulk lane has a thread and a `Links` of its own.
+//! Connections are dialled and answered by async code. Once greeted, a link moves to a `Links`, which the thread that
+//! owns the host serves, or one of its workers.
 
 mod frame;
 mod health;

@@ -83,6 +83,7 @@ pub struct Links {
     routes: Map<RouteId, Route>,
     unflushed: Vec<RouteId>,
     queued_pool_bytes: usize,
+    most_pool_bytes: usize,
     batch: Vec<u8>,
     dials: VecDeque<Dial>,
     inputs: VecDeque<Input>,
@@ -100,6 +101,7 @@ impl Links {
             routes: Map::default(),
             unflushed: Vec::new(),
             queued_pool_bytes: 0,
+            most_pool_bytes: ALL_POOL_QUEUES_BYTES,
             batch: Vec::new(),
             dials: VecDeque::new(),
             inputs: VecDeque::new(),
@@ -107,19 +109,24 @@ impl Links {
         }
     }
 
+    /// For links that share a lane, and so its memory, among this many tables.
+    pub fn one_of(self, tables: usize) -> Links {
+        Links { most_pool_bytes: ALL_POOL_QUEUES_BYTES / tables, ..self }
+    }
+
     /// Queues the message for [`flush`](Links::flush), or drops it if the queue is full.
     pub fn send(&mut self, to: Incarnation, message: Message) {
         let lane = Lane::of(&message);
         let bytes = postcard::experimental::serialized_size(&message).expect("measuring can't fail");
         // A home that answers a hundred hosts at once has a full queue for a moment, though no link is blocked.
-        if self.queued_pool_bytes > ALL_POOL_QUEUES_BYTES {
+        if self.queued_pool_bytes > self.most_pool_bytes {
             self.flush();
         }
         let route = self.routes.entry((to, lane)).or_default();
         let full = match lane {
             Lane::Log => route.queued_bytes > LOG_QUEUE_BYTES,
             Lane::Pool | Lane::Bulk => {
-                route.queued_bytes > POOL_QUEUE_BYTES || self.queued_pool_bytes > ALL_POOL_QUEUES_BYTES
+                route.queued_bytes > POOL_QUEUE_BYTES || self.queued_pool_bytes > self.most_pool_bytes
             }
         };
         if (full && !route.queue.is_empty()) || bytes > MAX_MESSAGE_BYTES {

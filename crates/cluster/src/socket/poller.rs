@@ -5,8 +5,8 @@ use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
-use std::rc::Rc;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 
 const EVENTS_PER_WAIT: usize = 256;
 
@@ -17,6 +17,7 @@ pub struct Interest {
 }
 
 impl Interest {
+    pub const NONE: Interest = Interest { read: false, write: false };
     pub const READ: Interest = Interest { read: true, write: false };
 
     fn flags(self) -> EventFlags {
@@ -30,14 +31,14 @@ impl Interest {
 /// Level-triggered: a socket gets one read a turn and is reported again if more is there. That is fair, and spares
 /// the read that only learns that nothing is left.
 #[derive(Clone)]
-pub struct Poller(Rc<OwnedFd>);
+pub struct Poller(Arc<OwnedFd>);
 
 /// What one wait found.
 pub struct Readiness(Vec<epoll::Event>);
 
 impl Poller {
     pub fn new() -> io::Result<Poller> {
-        Ok(Poller(Rc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?)))
+        Ok(Poller(Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?)))
     }
 
     /// Watches for reading, until the descriptor is closed.
@@ -45,7 +46,7 @@ impl Poller {
         Ok(epoll::add(&self.0, fd, EventData::new_u64(token), Interest::READ.flags())?)
     }
 
-    pub(super) fn change(&self, fd: impl AsFd, token: u64, interest: Interest) -> io::Result<()> {
+    pub fn change(&self, fd: impl AsFd, token: u64, interest: Interest) -> io::Result<()> {
         Ok(epoll::modify(&self.0, fd, EventData::new_u64(token), interest.flags())?)
     }
 
@@ -60,6 +61,13 @@ impl Poller {
     }
 }
 
+/// It is readable while any of its descriptors is ready, so another poller can watch it.
+impl AsFd for Poller {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
 impl Default for Readiness {
     fn default() -> Readiness {
         Readiness(Vec::with_capacity(EVENTS_PER_WAIT))
@@ -67,6 +75,10 @@ impl Default for Readiness {
 }
 
 impl Readiness {
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -5,6 +5,8 @@
 //! the others' large requests down, and stop none. Pieces overdraw the budget, and shrink to one block once too many do.
 
 use blockpool_block::BLOCK_BYTES;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// What a request is cut into when it doesn't fit whole.
 pub const PIECE_BYTES: u32 = 128 << 10;
@@ -16,12 +18,12 @@ const INCOMING_BYTES: usize = 16 << 20;
 /// Beyond this, a budget is overdrawn by no more than a block for each connection.
 const OVERDRAFT_BYTES: usize = 6 << 20;
 
-/// The host's reads, or its writes.
-#[derive(Debug)]
+/// The host's reads, or its writes. Clones are the same budget.
+#[derive(Clone, Debug)]
 pub struct Budget {
     limit_bytes: usize,
     connection_limit_bytes: usize,
-    used_bytes: usize,
+    used_bytes: Arc<AtomicUsize>,
 }
 
 /// One connection's part of a budget.
@@ -37,25 +39,33 @@ pub fn cost(offset: u64, length: u32) -> usize {
 
 impl Budget {
     pub fn new(limit_bytes: usize) -> Budget {
-        Budget { limit_bytes, connection_limit_bytes: MAX_CONNECTION_BYTES.min(limit_bytes / 2), used_bytes: 0 }
+        Budget {
+            limit_bytes,
+            connection_limit_bytes: MAX_CONNECTION_BYTES.min(limit_bytes / 2),
+            used_bytes: Arc::default(),
+        }
     }
 
     /// For migrations' destinations, whose writes may wait for good and must not crowd out other guests' (A5).
     pub fn for_incoming(limit_bytes: usize) -> Budget {
-        Budget { limit_bytes: limit_bytes.max(INCOMING_BYTES), connection_limit_bytes: INCOMING_BYTES, used_bytes: 0 }
+        Budget {
+            limit_bytes: limit_bytes.max(INCOMING_BYTES),
+            connection_limit_bytes: INCOMING_BYTES,
+            used_bytes: Arc::default(),
+        }
     }
 
     pub fn used_bytes(&self) -> usize {
-        self.used_bytes
+        self.used_bytes.load(Relaxed)
     }
 
     pub fn is_overdrawn(&self) -> bool {
-        self.used_bytes > self.limit_bytes
+        self.used_bytes() > self.limit_bytes
     }
 
     /// Whether pieces have shrunk to one block.
     pub fn is_exhausted(&self) -> bool {
-        self.used_bytes + PIECE_BYTES as usize > self.limit_bytes + OVERDRAFT_BYTES
+        self.used_bytes() + PIECE_BYTES as usize > self.limit_bytes + OVERDRAFT_BYTES
     }
 
     /// The first piece of a range. It ends on a block's boundary, so that no block is written in two halves.
@@ -70,24 +80,24 @@ impl Budget {
     pub fn try_take(&mut self, share: &mut Share, bytes: usize) -> bool {
         // Half of the overdraft spares a connection's only request from being cut into pieces.
         let host_limit = self.limit_bytes + if share.bytes == 0 { OVERDRAFT_BYTES / 2 } else { 0 };
-        let fits = share.bytes + bytes <= self.connection_limit_bytes && self.used_bytes + bytes <= host_limit;
-        let granted = fits || share.bytes + bytes <= self.piece_bytes() as usize;
+        let fits = |used: usize| share.bytes + bytes <= self.connection_limit_bytes && used + bytes <= host_limit;
+        let take = |used| (fits(used) || share.bytes + bytes <= self.piece_bytes() as usize).then_some(used + bytes);
+        let granted = self.used_bytes.fetch_update(Relaxed, Relaxed, take).is_ok();
         if granted {
             share.bytes += bytes;
-            self.used_bytes += bytes;
         }
         granted
     }
 
     pub fn give_back(&mut self, share: &mut Share, bytes: usize) {
         share.bytes -= bytes;
-        self.used_bytes -= bytes;
+        self.used_bytes.fetch_sub(bytes, Relaxed);
     }
 
     /// From now on the share counts against the other budget, which it may overdraw.
     pub fn pass_on(&mut self, share: &Share, other: &mut Budget) {
-        self.used_bytes -= share.bytes;
-        other.used_bytes += share.bytes;
+        self.used_bytes.fetch_sub(share.bytes, Relaxed);
+        other.used_bytes.fetch_add(share.bytes, Relaxed);
     }
 
     pub fn give_back_all(&mut self, share: &mut Share) {

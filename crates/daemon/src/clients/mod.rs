@@ -27,7 +27,7 @@ use closing::Closing;
 use connection::Connection;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
-use std::ops::{RangeFrom, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 use transmission::{Shared, Transmission};
 
@@ -39,10 +39,10 @@ const MAX_CONNECTIONS: RangeInclusive<usize> = 1024..=8192;
 const STALLED_SWEEPS: u8 = 5;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Those of one shard.
 pub struct Clients {
     poller: Poller,
-    /// A connection's token is also its id.
-    tokens: RangeFrom<u64>,
+    /// A connection's id is also its token in the poller.
     connections: Map<ConnectionId, Box<Connection>>,
     closing: Closing,
     to_attend: VecDeque<ConnectionId>,
@@ -57,36 +57,59 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(poller: Poller, tokens: RangeFrom<u64>, buffer_bytes: usize) -> Clients {
-        let (reads, writes) = (Budget::new(buffer_bytes / 2), Budget::new(buffer_bytes / 2));
+    pub fn new(poller: Poller, buffer_bytes: usize) -> Clients {
+        let shared = Shared {
+            reads: Budget::new(buffer_bytes / 2),
+            writes: Budget::new(buffer_bytes / 2),
+            incoming_writes: Budget::for_incoming(buffer_bytes / 2),
+            stats: Default::default(),
+            inputs: VecDeque::new(),
+            overhead: overhead::Overhead::new(buffer_bytes),
+        };
+        let most = (buffer_bytes / BUFFER_BYTES_PER_CONNECTION).clamp(*MAX_CONNECTIONS.start(), *MAX_CONNECTIONS.end());
+        Clients::with(poller, shared, most)
+    }
+
+    /// For another shard of the same host. All budgets and limits are of both together.
+    pub fn sibling(&self, poller: Poller) -> Clients {
+        let shared = Shared {
+            reads: self.shared.reads.clone(),
+            writes: self.shared.writes.clone(),
+            incoming_writes: self.shared.incoming_writes.clone(),
+            stats: Default::default(),
+            inputs: VecDeque::new(),
+            overhead: self.shared.overhead.clone(),
+        };
+        Clients::with(poller, shared, self.max_connections)
+    }
+
+    fn with(poller: Poller, shared: Shared, max_connections: usize) -> Clients {
         Clients {
             poller,
-            tokens,
             connections: Map::default(),
             closing: Closing::default(),
             to_attend: VecDeque::new(),
             by_token: BTreeSet::new(),
             incoming: Map::default(),
             hints: LogLimit::default(),
-            shared: Shared {
-                reads,
-                writes,
-                incoming_writes: Budget::for_incoming(buffer_bytes / 2),
-                stats: Default::default(),
-                inputs: VecDeque::new(),
-                overhead: overhead::Overhead::new(buffer_bytes),
-            },
-            max_connections: (buffer_bytes / BUFFER_BYTES_PER_CONNECTION)
-                .clamp(*MAX_CONNECTIONS.start(), *MAX_CONNECTIONS.end()),
+            shared,
+            max_connections,
             next_sweep: Time::default(),
         }
     }
 
-    pub fn add(&mut self, stream: Established, client: Negotiated<Opened>, buffers: &mut Buffers) -> io::Result<()> {
-        if self.connections.len() >= self.max_connections {
-            self.make_room();
-        }
-        let id = ConnectionId(self.tokens.next().expect("tokens never run out"));
+    pub fn len(&self) -> usize {
+        self.connections.len()
+    }
+
+    /// A later connection must have a higher id.
+    pub fn add(
+        &mut self,
+        id: ConnectionId,
+        stream: Established,
+        client: Negotiated<Opened>,
+        buffers: &mut Buffers,
+    ) -> io::Result<()> {
         let socket = Socket::new(stream, &self.poller, id.0)?;
         let Negotiated { export: opened, info, style, contexts } = client;
         let transmission = Transmission::new(id, info, style, opened.aspects(&contexts), opened.access);
@@ -124,6 +147,10 @@ impl Clients {
         }
     }
 
+    pub fn has_incoming(&self) -> bool {
+        !self.incoming.is_empty()
+    }
+
     /// Whether the token has a connection whose client is still there.
     pub fn has_client(&self, token: Token) -> bool {
         connections_of(&self.by_token, token).any(|id| !self.connections[&id].has_departed())
@@ -138,12 +165,11 @@ impl Clients {
         self.shared.inputs.pop_front()
     }
 
-    /// Sends the replies so far. Says whether that gave the host more to do.
-    pub fn flush(&mut self) -> bool {
+    /// Sends the replies so far. That may give the host more to do.
+    pub fn flush(&mut self) {
         while let Some(id) = self.to_attend.pop_front() {
             self.attend(id);
         }
-        !self.shared.inputs.is_empty()
     }
 
     /// Hangs up. If the host asked for that, the `Disconnect` that follows does no harm.
@@ -184,17 +210,22 @@ impl Clients {
         }
     }
 
+    /// The connection that must go before these siblings take another.
+    ///
     /// To refuse the newcomer would let one client lock all others out. So the export with the most connections gives
     /// one up: a stalled one if it has any, and of those the newest.
-    fn make_room(&mut self) {
-        let mut counts: Map<&str, usize> = Map::default();
-        self.connections.values().for_each(|connection| *counts.entry(&connection.export).or_default() += 1);
-        let blame = |(id, connection): (&ConnectionId, &Connection)| {
-            (counts[&*connection.export], connection.waits_for_client(), *id)
-        };
-        if let Some((.., id)) = self.connections.iter().map(|(id, connection)| blame((id, connection))).max() {
-            self.fail(id, &io::Error::other("this host has too many connections, and this export has the most"));
+    pub fn surplus(siblings: &[&Clients]) -> Option<ConnectionId> {
+        if siblings.iter().map(|it| it.len()).sum::<usize>() < siblings[0].max_connections {
+            return None;
         }
+        let all = || siblings.iter().flat_map(|it| &it.connections);
+        let mut counts: Map<&str, usize> = Map::default();
+        all().for_each(|(_, connection)| *counts.entry(&connection.export).or_default() += 1);
+        all().map(|(id, it)| (counts[&*it.export], it.waits_for_client(), *id)).max().map(|(.., id)| id)
+    }
+
+    pub fn close_surplus(&mut self, id: ConnectionId) {
+        self.fail(id, &io::Error::other("this host has too many connections, and this export has the most"));
     }
 
     pub fn hang_up_on(&mut self, token: Token) {

@@ -3,15 +3,14 @@
 use super::budget::PIECE_BYTES;
 use super::*;
 use crate::access::Transport;
-use crate::testing::first_head;
-use blockpool_block::{Attachment, BLOCK_BYTES, Block, DiskId, HostId, Random};
+use crate::testing::{DISK_BYTES, negotiated};
+use blockpool_block::{Attachment, BLOCK_BYTES, Block, HostId, Random};
 use blockpool_disk::{self as disk};
-use blockpool_nbd::{Command, Errno, ExportInfo, ReplyStyle, Request, SimpleReply};
+use blockpool_nbd::{Command, Errno, Request, SimpleReply};
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 
 const BUFFER_BYTES: usize = 2 << 20;
-const DISK_BYTES: u64 = 1 << 30;
 const TOKEN: Token = Token(7);
 
 struct Bench {
@@ -20,13 +19,14 @@ struct Bench {
     buffers: Buffers,
     /// How many the host has been told of. `inputs` leaves those out.
     departures: usize,
+    ids: std::ops::RangeFrom<u64>,
 }
 
 impl Bench {
     fn new() -> Bench {
         let poller = Poller::new().unwrap();
-        let clients = Clients::new(poller.clone(), 0.., BUFFER_BYTES);
-        Bench { clients, poller, buffers: Buffers::default(), departures: 0 }
+        let clients = Clients::new(poller.clone(), BUFFER_BYTES);
+        Bench { clients, poller, buffers: Buffers::default(), departures: 0, ids: 0.. }
     }
 
     fn connect(&mut self, disk: u64) -> UnixStream {
@@ -36,22 +36,8 @@ impl Bench {
     fn connect_with(&mut self, disk: u64, access: Access, via: Transport) -> UnixStream {
         let (guest, ours) = UnixStream::pair().unwrap();
         ours.set_nonblocking(true).unwrap();
-        let export = disk::Export { disk: DiskId(disk), head: first_head(), token: access.token(), snapshot: None };
-        let (export, volumes) = (Export::Disk(Box::new(export)), Vec::new());
-        let export = Opened {
-            name: "vm".into(),
-            export,
-            volumes,
-            access,
-            via,
-            snapshots: Vec::new(),
-            home_lock: None,
-            meter: Default::default(),
-            _opening: Default::default(),
-        };
-        let info = ExportInfo { size_bytes: DISK_BYTES, read_only: false, multi_conn: true };
-        let client = Negotiated { export, info, style: ReplyStyle::Simple, contexts: Vec::new() };
-        self.clients.add(ours.into(), client, &mut self.buffers).unwrap();
+        let client = negotiated(disk, access, via);
+        self.clients.add(ConnectionId(self.ids.next().unwrap()), ours.into(), client, &mut self.buffers).unwrap();
         assert!(matches!(self.inputs()[..], [Input::Connect { .. }]));
         guest
     }

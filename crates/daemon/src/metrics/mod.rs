@@ -40,3 +40,12 @@ pub struct ClientStats {
     /// The names of the disks that have incoming connections.
     pub incoming_disks: BTreeMap<DiskId, VolumeName>,
 }
+
+impl ClientStats {
+    /// Adds another shard's. The buffers are the whole host's in both.
+    pub fn with_sibling(mut self, other: ClientStats) -> ClientStats {
+        self.requests.add(&other.requests);
+        self.incoming_disks.extend(other.incoming_disks);
+        self
+    }
+}

@@ -42,6 +42,17 @@ impl RequestStats {
         op.buckets[BOUNDS_MICROS.iter().take_while(|bound| **bound < micros).count()] += 1;
     }
 
+    pub fn add(&mut self, other: &RequestStats) {
+        let RequestStats { errors, read, write, zero, flush } = self;
+        *errors += other.errors;
+        for (sum, (_, op)) in [read, write, zero, flush].into_iter().zip(other.by_op()) {
+            sum.count += op.count;
+            sum.bytes += op.bytes;
+            sum.time += op.time;
+            sum.buckets.iter_mut().zip(op.buckets).for_each(|(sum, count)| *sum += count);
+        }
+    }
+
     pub fn by_op(&self) -> [(&'static str, &OpStats); 4] {
         [("read", &self.read), ("write", &self.write), ("zero", &self.zero), ("flush", &self.flush)]
     }

@@ -1,0 +1,340 @@
+//! Every established socket, in groups called shards (journal/every-core.md).
+//!
+//! The driver serves the shards itself for as long as it can, so a request wakes no second thread. Once it is full, it
+//! lends the busiest to workers. They receive, decrypt, hash, encrypt and send, and leave it only the host's work.
+//! To the host a worker is a longer wire: it judges each input when it gets it, by the clock and the attachments of
+//! that moment (R9, A4).
+//!
+//! The bulk lane's shard always has a worker. In a storm it carries nine tenths of the bytes between hosts, and no
+//! read waits for them.
+
+mod balance;
+mod shard;
+mod sockets;
+#[cfg(test)]
+mod tests;
+mod worker;
+
+use crate::array_watch::Probe;
+use crate::clients::Clients;
+use crate::clock;
+use crate::mailbox::Mailbox;
+use crate::metrics::ClientStats;
+use crate::opened::Opened;
+use balance::{Load, Move};
+use blockpool_block::{Attachments, DiskId, HostId, Incarnation, Map, Time, Token};
+use blockpool_cluster::links::{Dial, Greeted, Lane, LinkStats, Links};
+use blockpool_cluster::socket::{Buffers, Established, Interest, Poller, Readiness};
+use blockpool_disk::{ConnectionId, Reply, RequestId};
+use blockpool_host::{Input, Message};
+use blockpool_nbd::Negotiated;
+use shard::{Desk, Shard};
+use sockets::{FIRST_LINK_TOKEN, Job, SharedSockets, Sockets};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::num::NonZero;
+use std::ops::Range;
+use std::time::Duration;
+use worker::Limits;
+
+/// With more, the driver's own work is the limit.
+const MOST_SHARDS_OF_A_KIND: usize = 4;
+/// For a worker's spares, buffers and deliveries.
+const WORKER_BYTES: usize = 8 << 20;
+/// Workers take at most one part in this many of the host's memory.
+const WORKERS_SHARE: usize = 64;
+/// If a worker is this far behind, the pool's messages are dropped, as they are by a full link. Credit bounds the log's.
+const MOST_UNTAKEN_JOBS: usize = 8192;
+const BALANCE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The budgets bound what clients' inputs hold.
+const CLIENTS_LIMITS: Limits = Limits { deliveries: 256, spares: 256 };
+/// A read may complete a message of 1 MiB, and bring 256 KiB more.
+const LINKS_LIMITS: Limits = Limits { deliveries: 4, spares: 320 };
+/// The same with messages of 512 KiB.
+const BULK_LIMITS: Limits = Limits { deliveries: 6, spares: 192 };
+
+/// Which shards there are, by number: the clients', then the links', then the bulk lane's.
+#[derive(Clone, Copy)]
+pub struct Layout {
+    /// Of each of the first two kinds. With none, clients and links share one shard, which is never lent.
+    lendable: usize,
+}
+
+impl Layout {
+    pub fn for_this_machine(memory_bytes: usize) -> Layout {
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let workers = cores.min(memory_bytes / WORKERS_SHARE / WORKER_BYTES);
+        Layout { lendable: (workers / 2).min(MOST_SHARDS_OF_A_KIND) }
+    }
+
+    pub fn memory_bytes(self) -> usize {
+        self.lendable_shards().len() * WORKER_BYTES
+    }
+
+    fn lendable_shards(self) -> Range<usize> {
+        0..2 * self.lendable
+    }
+
+    fn clients(self) -> Range<usize> {
+        0..self.lendable.max(1)
+    }
+
+    fn links(self) -> Range<usize> {
+        self.lendable..self.bulk()
+    }
+
+    fn bulk(self) -> usize {
+        self.lendable_shards().end.max(1)
+    }
+}
+
+pub struct Shards {
+    layout: Layout,
+    shards: Vec<Shard>,
+    desk: Desk,
+    clients_so_far: u64,
+    /// The shards that may have a migration's destination.
+    with_incoming: BTreeSet<usize>,
+    /// Dealt in the order of first use, and kept, so that a lane's messages stay in order.
+    routes: Map<(HostId, Lane), usize>,
+    routes_so_far: Map<Lane, usize>,
+    dropped_messages: u64,
+    /// When the loads were last measured, and the driver's CPU time by then.
+    balanced: (Time, Duration),
+}
+
+impl Shards {
+    /// `poller` reports each shard by its number. Call all methods on the driver's thread.
+    pub fn new(
+        me: Incarnation,
+        layout: Layout,
+        buffer_bytes: usize,
+        poller: Poller,
+        driver: &Mailbox,
+    ) -> io::Result<Shards> {
+        let mut desk = Desk { poller, buffers: Buffers::default(), inputs: Default::default() };
+        let mut shards: Vec<Shard> = Vec::new();
+        for number in 0..=layout.bulk() {
+            let poller = Poller::new()?;
+            let clients = match shards.first() {
+                None => Clients::new(poller.clone(), buffer_bytes),
+                Some(first) => first.look().clients.sibling(poller.clone()),
+            };
+            let sharers = if number == layout.bulk() { 1 } else { layout.links().len() };
+            let links = Links::new(me, poller.clone(), FIRST_LINK_TOKEN..).one_of(sharers);
+            let sockets = Sockets { clients, links, driver: driver.clone() };
+            shards.push(Shard::new(SharedSockets::new(poller, sockets), number as u64, &desk)?);
+        }
+        shards[layout.bulk()].lend("bulk", BULK_LIMITS, &mut desk)?;
+        let (with_incoming, routes, routes_so_far) = Default::default();
+        let balanced = (clock::now(), clock::thread_cpu_time());
+        Ok(Shards {
+            layout,
+            shards,
+            desk,
+            clients_so_far: 0,
+            with_incoming,
+            routes,
+            routes_so_far,
+            dropped_messages: 0,
+            balanced,
+        })
+    }
+
+    /// For a shard that the driver's poller has reported. Pass what it finds to [`handle_ready`](Shards::handle_ready).
+    pub fn poll(&mut self, shard: usize, found: &mut Readiness) -> io::Result<()> {
+        self.shards[shard].poll(found, &mut self.desk)
+    }
+
+    pub fn handle_ready(&mut self, shard: usize, token: u64, ready: Interest) {
+        self.shards[shard].handle_ready(token, ready, &mut self.desk);
+    }
+
+    pub fn poll_input(&mut self) -> Option<Input> {
+        self.desk.inputs.pop_front()
+    }
+
+    /// Says whether that gave the host more to do. Links go first: their answers take longest.
+    pub fn flush(&mut self) -> bool {
+        let (others, bulk) = self.shards.split_at_mut(self.layout.bulk());
+        others.iter_mut().rev().chain(bulk).for_each(|shard| shard.flush(&mut self.desk));
+        !self.desk.inputs.is_empty()
+    }
+
+    /// Lets the workers that requests wait for begin, while the driver goes on with its turn.
+    pub fn feed_workers(&mut self) {
+        let lent = self.shards[self.layout.lendable_shards()].iter_mut().filter(|shard| shard.is_lent());
+        lent.for_each(|shard| shard.flush(&mut self.desk));
+    }
+
+    /// Lends or recalls at most one shard. Call it on each turn, before [`flush`](Shards::flush).
+    pub fn balance(&mut self, now: Time) -> io::Result<()> {
+        let interval = now.since(self.balanced.0);
+        if interval < BALANCE_INTERVAL {
+            return Ok(());
+        }
+        let (_, cpu_before) = std::mem::replace(&mut self.balanced, (now, clock::thread_cpu_time()));
+        let loads = self.layout.lendable_shards().zip(&self.shards).map(|(shard, it)| Load {
+            shard,
+            is_lent: it.is_lent(),
+            share: it.take_busy_time().div_duration_f64(interval),
+        });
+        balance::choose((self.balanced.1 - cpu_before).div_duration_f64(interval), &Vec::from_iter(loads))
+            .map_or(Ok(()), |it| self.make(it))
+    }
+
+    fn make(&mut self, change: Move) -> io::Result<()> {
+        match change {
+            Move::Recall(shard) => self.shards[shard].recall(&mut self.desk)?,
+            Move::Lend(shard) => {
+                let has_clients = self.layout.clients().contains(&shard);
+                let (name, limits) = if has_clients { ("clients", CLIENTS_LIMITS) } else { ("links", LINKS_LIMITS) };
+                if let Err(error) = self.shards[shard].lend(name, limits, &mut self.desk) {
+                    tracing::debug!(%error, "can't start a worker, so the driver goes on without it");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn give(&mut self, shard: usize, job: Job) {
+        self.shards[shard].give(job, &mut self.desk);
+    }
+}
+
+/// The links.
+impl Shards {
+    pub fn send(&mut self, to: Incarnation, message: Message) {
+        let lane = Lane::of(&message);
+        let shard = self.route(to, lane);
+        if lane != Lane::Log && self.shards[shard].untaken_jobs() > MOST_UNTAKEN_JOBS {
+            self.dropped_messages += 1;
+        } else {
+            self.give(shard, Job::Send(to, message));
+        }
+    }
+
+    pub fn handle_dialled(&mut self, dial: Dial, outcome: io::Result<Box<Greeted>>) {
+        let shard = self.route(dial.peer, dial.lane);
+        self.give(shard, Job::Dialled(dial, outcome));
+    }
+
+    pub fn handle_answered(&mut self, greeted: Box<Greeted>) {
+        let shard = self.route(greeted.peer, greeted.lane);
+        self.give(shard, Job::Answered(greeted));
+    }
+
+    pub fn forget_idle_routes(&mut self) {
+        (self.layout.links().start..=self.layout.bulk()).for_each(|shard| self.give(shard, Job::ForgetIdleRoutes));
+    }
+
+    pub fn link_stats(&self) -> LinkStats {
+        let with_links = self.shards[self.layout.links().start..].iter();
+        with_links.fold(LinkStats { dropped_messages: self.dropped_messages, ..LinkStats::default() }, |sum, shard| {
+            sum + shard.look().links.stats()
+        })
+    }
+
+    fn route(&mut self, peer: Incarnation, lane: Lane) -> usize {
+        if lane == Lane::Bulk {
+            return self.layout.bulk();
+        }
+        *self.routes.entry((peer.host, lane)).or_insert_with(|| {
+            let (shards, count) = (self.layout.links(), self.routes_so_far.entry(lane).or_default());
+            *count += 1;
+            shards.start + *count % shards.len()
+        })
+    }
+}
+
+/// The clients.
+impl Shards {
+    /// It goes to the shard that has the fewest.
+    pub fn add_client(&mut self, stream: Established, client: Negotiated<Opened>) -> io::Result<()> {
+        let all = Vec::from_iter(self.shards[self.layout.clients()].iter().map(Shard::look));
+        let surplus = Clients::surplus(&Vec::from_iter(all.iter().map(|sockets| &sockets.clients)));
+        let shard = (0..all.len()).min_by_key(|shard| all[*shard].clients.len()).expect("clients have a shard");
+        self.clients_so_far += 1;
+        let id = ConnectionId(self.clients_so_far * all.len() as u64 + shard as u64);
+        drop(all);
+        if let Some(id) = surplus {
+            let shard = self.shard_of(id);
+            self.shards[shard].change(&mut self.desk, |sockets, _| sockets.clients.close_surplus(id));
+        }
+        self.with_incoming.insert(shard);
+        self.shards[shard].change(&mut self.desk, |sockets, buffers| sockets.clients.add(id, stream, client, buffers))
+    }
+
+    pub fn reply(&mut self, id: RequestId, reply: Reply) {
+        self.give(self.shard_of(id.connection), Job::Reply(id, reply));
+    }
+
+    pub fn close(&mut self, connection: ConnectionId) {
+        self.give(self.shard_of(connection), Job::Close(connection));
+    }
+
+    /// They are closed when this returns.
+    pub fn hang_up_on(&mut self, token: Token) {
+        for shard in &mut self.shards[self.layout.clients()] {
+            shard.change(&mut self.desk, |sockets, _| sockets.clients.hang_up_on(token));
+        }
+    }
+
+    pub fn close_all(&mut self) {
+        self.layout.clients().for_each(|shard| self.give(shard, Job::CloseAll));
+    }
+
+    /// Call before the host gets a command, so that it first hears what clients did before that was given.
+    pub fn catch_up_with_clients(&mut self) -> io::Result<()> {
+        self.shards[self.layout.clients()].iter_mut().try_for_each(|shard| shard.catch_up(&mut self.desk))
+    }
+
+    /// Looks for stalled clients, and for handovers. Call it often.
+    pub fn review_clients(&mut self, attachments_of: impl Fn(DiskId) -> Option<Attachments>) {
+        self.with_incoming.retain(|shard| {
+            let clients = &mut self.shards[*shard].look().clients;
+            clients.note_handovers(&attachments_of);
+            clients.has_incoming()
+        });
+        self.layout.clients().for_each(|shard| self.give(shard, Job::CloseStalled));
+    }
+
+    pub fn has_client(&self, token: Token) -> bool {
+        self.ask_clients(|clients| clients.has_client(token)).any(|has| has)
+    }
+
+    pub fn has_guests(&self) -> bool {
+        self.ask_clients(Clients::has_guests).any(|has| has)
+    }
+
+    pub fn probes(&self) -> Vec<Probe> {
+        self.ask_clients(Clients::probes).flatten().collect()
+    }
+
+    pub fn count_by_export(&self) -> BTreeMap<String, usize> {
+        merge(self.ask_clients(Clients::count_by_export), |a, b| a + b)
+    }
+
+    pub fn longest_waits(&self, now: Time) -> BTreeMap<String, Duration> {
+        merge(self.ask_clients(|clients| clients.longest_waits(now)), Duration::max)
+    }
+
+    pub fn client_stats(&self) -> ClientStats {
+        self.ask_clients(Clients::stats).reduce(ClientStats::with_sibling).expect("clients have a shard")
+    }
+
+    fn ask_clients<T>(&self, question: impl Fn(&Clients) -> T) -> impl Iterator<Item = T> {
+        self.shards[self.layout.clients()].iter().map(move |shard| question(&shard.look().clients))
+    }
+
+    fn shard_of(&self, connection: ConnectionId) -> usize {
+        (connection.0 % self.layout.clients().len() as u64) as usize
+    }
+}
+
+fn merge<T: Copy>(maps: impl Iterator<Item = BTreeMap<String, T>>, join: fn(T, T) -> T) -> BTreeMap<String, T> {
+    let mut all = BTreeMap::new();
+    maps.flatten().for_each(|(key, value)| _ = all.entry(key).and_modify(|it| *it = join(*it, value)).or_insert(value));
+    all
+}

@@ -1,0 +1,134 @@
+//! A thread that serves one shard in the driver's place.
+
+use super::sockets::{Job, SharedSockets};
+use crate::mailbox::Mailbox;
+use blockpool_cluster::socket::{Buffers, Poller, Readiness};
+use blockpool_host::Input;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::thread::JoinHandle;
+
+const JOBS_TOKEN: u64 = u64::MAX;
+
+/// What bounds the memory of a worker.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// It reads no further while the driver has yet to take the inputs of this many reads.
+    pub deliveries: usize,
+    /// The most blocks that one read brings. It reads only while it has spares for as many.
+    pub spares: usize,
+}
+
+struct Channel {
+    jobs: Mailbox<Vec<Job>>,
+    deliveries: Mailbox<Vec<Input>>,
+    untaken_jobs: AtomicUsize,
+    is_ending: AtomicBool,
+}
+
+/// The driver's end.
+pub struct Worker {
+    channel: Arc<Channel>,
+    thread: JoinHandle<()>,
+    unposted: Vec<Job>,
+}
+
+impl Worker {
+    /// `driver` reports `token` while there are inputs to take.
+    pub fn start(
+        name: &str,
+        shard: Arc<SharedSockets>,
+        limits: Limits,
+        driver: &Poller,
+        token: u64,
+    ) -> io::Result<Worker> {
+        let channel = Arc::new(Channel {
+            jobs: Mailbox::new()?,
+            deliveries: Mailbox::new()?,
+            untaken_jobs: 0.into(),
+            is_ending: false.into(),
+        });
+        shard.poller.add(&channel.jobs, JOBS_TOKEN)?;
+        driver.add(&channel.deliveries, token)?;
+        let its_channel = channel.clone();
+        let run = move || serve(&shard, &its_channel, limits).expect("a worker's loop failed");
+        Ok(Worker { channel, thread: std::thread::Builder::new().name(name.into()).spawn(run)?, unposted: Vec::new() })
+    }
+
+    /// Queues the job for [`post`](Worker::post).
+    pub fn push(&mut self, job: Job) {
+        self.unposted.push(job);
+    }
+
+    pub fn post(&mut self) {
+        if !self.unposted.is_empty() {
+            self.channel.untaken_jobs.fetch_add(self.unposted.len(), SeqCst);
+            let room = Vec::with_capacity(self.unposted.len());
+            self.channel.jobs.post(std::mem::replace(&mut self.unposted, room));
+        }
+    }
+
+    pub fn untaken_jobs(&self) -> usize {
+        self.channel.untaken_jobs.load(SeqCst)
+    }
+
+    /// Under the shard's lock, these are all that the worker has taken from its sockets.
+    pub fn take_inputs(&self) -> impl Iterator<Item = Input> + use<> {
+        let deliveries = self.channel.deliveries.take_all();
+        blockpool_block::stock_spares();
+        self.thread.thread().unpark();
+        deliveries.into_iter().flatten()
+    }
+
+    /// Waits for the thread to end. Gives the inputs that were not taken, and the jobs that were not run.
+    pub fn end(mut self) -> (impl Iterator<Item = Input>, impl Iterator<Item = Job>) {
+        self.post();
+        let Worker { channel, thread, .. } = self;
+        channel.is_ending.store(true, SeqCst);
+        channel.jobs.post(Vec::new());
+        thread.thread().unpark();
+        thread.join().expect("a panic ends the daemon");
+        (channel.deliveries.take_all().into_iter().flatten(), channel.jobs.take_all().into_iter().flatten())
+    }
+}
+
+fn serve(shard: &SharedSockets, channel: &Channel, limits: Limits) -> io::Result<()> {
+    let (mut found, mut buffers) = (Readiness::default(), Buffers::default());
+    while !channel.is_ending.load(SeqCst) {
+        shard.poller.wait(&mut found, true)?;
+        for (token, ready) in found.iter().take_while(|_| wait_for_room(channel, limits)) {
+            shard.work(|sockets| {
+                match token {
+                    JOBS_TOKEN => {
+                        for jobs in channel.jobs.take_all() {
+                            channel.untaken_jobs.fetch_sub(jobs.len(), SeqCst);
+                            jobs.into_iter().for_each(|job| sockets.run(job, &mut buffers));
+                        }
+                    }
+                    _ => sockets.handle_ready(token, ready, &mut buffers),
+                }
+                sockets.flush();
+                let inputs = Vec::from_iter(sockets.inputs());
+                if !inputs.is_empty() {
+                    channel.deliveries.post(inputs);
+                }
+            });
+        }
+    }
+    Ok(())
+}
+
+/// Says whether to go on.
+fn wait_for_room(channel: &Channel, limits: Limits) -> bool {
+    while !channel.is_ending.load(SeqCst) {
+        if channel.deliveries.len() < limits.deliveries {
+            if blockpool_block::reserve_spares(limits.spares) {
+                return true;
+            }
+            channel.deliveries.post(Vec::new());
+        }
+        std::thread::park();
+    }
+    false
+}
