@@ -6,6 +6,7 @@ pub mod cluster;
 pub mod desktops;
 pub mod fleet;
 mod json_file;
+pub mod one_host;
 pub mod results;
 pub mod scenario;
 pub mod single_requests;

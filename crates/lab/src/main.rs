@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use blockpool_lab::{array, cluster, desktops, fleet, results, scenario, single_requests};
+use blockpool_lab::{array, cluster, desktops, fleet, one_host, results, scenario, single_requests};
 use clap::{Parser, Subcommand};
 
 /// Runs, measures and tests blockpool clusters on stand-ins for the array and the desktops.
@@ -34,6 +34,8 @@ enum Command {
     /// Time single requests with fio, in turn with `nbdkit memory`
     #[command(alias = "yardsticks")]
     SingleRequests(single_requests::SingleRequests),
+    /// Measure the most that one host serves, with this version's programs or another's
+    OneHost(one_host::OneHost),
     /// Run a scenario on a new cluster, and print its figures
     Run(Box<scenario::cli::Run>),
     /// Show a small boot storm on the bare array and through blockpool
@@ -59,6 +61,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Down(down) => down.run(),
         Command::Array(array) => array.run(),
         Command::SingleRequests(single_requests) => single_requests.run(),
+        Command::OneHost(one_host) => one_host.run(),
         Command::Run(run) => run.run(),
         Command::Demo(demo) => demo.run(),
         Command::Fleet(fleet) => fleet.run(),

@@ -48,6 +48,20 @@ fn a_storm_reads_less_from_the_array_with_a_cache_and_least_with_a_pool() {
 }
 
 #[test]
+fn many_desktops_boot_at_once_on_one_host() {
+    let report = run("warm-boots --desktops 8");
+    assert_eq!((report.figure("desktops/count"), report.figure("desktops/errors")), (Some(8.0), Some(0.0)));
+}
+
+#[test]
+fn one_host_is_measured_and_gives_back_what_was_written() {
+    let output =
+        Command::new(LAB).args("one-host --only reads,writes --mib 4 --time 50ms".split(' ')).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_eq!(String::from_utf8(output.stdout).unwrap().lines().count(), 2 + 10);
+}
+
+#[test]
 fn the_next_morning_desktops_find_what_they_wrote_on_other_hosts() {
     assert_eq!(run("morning --desktops 18").figure("desktops/errors"), Some(0.0));
 }

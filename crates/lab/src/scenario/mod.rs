@@ -70,6 +70,8 @@ pub enum Scenario {
     Updated,
     /// One desktop of storm-small at a time, on a warm cache
     Alone,
+    /// 33 desktops replay the whole boot at once on one host, on a warm cache
+    WarmBoots,
     /// After a storm, every desktop boots on another host and reads what it wrote
     Morning,
     /// Every desktop writes the same content at addresses of its own, and reads it
@@ -150,6 +152,7 @@ pub fn run(setup: &Setup) -> anyhow::Result<Report> {
         Scenario::Servers | Scenario::ServersPlain => own_data::servers,
         Scenario::Persistent | Scenario::Updated => own_data::persistent,
         Scenario::Alone => storm::alone,
+        Scenario::WarmBoots => storm::warm_boots,
         Scenario::Morning => storm::morning,
         Scenario::Patch => sharing::patch,
         Scenario::Scan => sharing::scan,

@@ -63,6 +63,7 @@ impl Scale {
                 let (array_iops, array_latency_ms) = (1_000_000, 0.0);
                 Scale { hosts: 2, desktops: 2, array_iops, array_latency_ms, ..Scale::of(Scenario::StormHead) }
             }
+            Scenario::WarmBoots => Scale { desktops: 33, ..Scale::of(Scenario::Qemu) },
             Scenario::Login => Scale { trace: Trace::WindowsLogin, ..small },
             Scenario::Workday => Scale { spread_s: 300.0, ..small },
             Scenario::Stream => Scale { desktops: 16, ..small },

@@ -67,14 +67,28 @@ fn boot_set(seen: &Observation, setup: &Setup) -> Value {
     })
 }
 
-/// Boots new clones of one image on one host, one after another. The first ones warm the cache.
-pub(super) fn alone(rig: &Rig) -> Result<Findings> {
-    const WARMING: usize = 2;
-    const MEASURED: usize = 5;
+/// How many boots warm a host's cache.
+const WARMING: usize = 2;
+
+fn clones_on_one_host(rig: &Rig, count: usize) -> Result<Vec<Assignment>> {
     let (load, group, power_on) = (rig.scale().boot(), Group::Ordinary, Duration::ZERO);
     let desktop = |desktop: usize| Assignment { desktop: desktop as u32, image: 0, host: 0, power_on, load, group };
-    let desktops: Vec<Assignment> = (0..WARMING + MEASURED).map(desktop).collect();
-    rig.create_disks(&desktops)?;
+    let desktops: Vec<Assignment> = (0..count).map(desktop).collect();
+    rig.create_disks(&desktops).map(|()| desktops)
+}
+
+/// Boots new clones of one image on one host, all at once, after others have warmed the cache.
+pub(super) fn warm_boots(rig: &Rig) -> Result<Findings> {
+    let mut warming = clones_on_one_host(rig, WARMING + rig.scale().desktops as usize)?;
+    let measured = warming.split_off(WARMING);
+    rig.play("warming the cache", warming, Then::CarryOn)?;
+    Ok(figures::common(&rig.play("all at once", measured, rig.setup.after_load)?, rig.scale()))
+}
+
+/// Boots new clones of one image on one host, one after another. The first ones warm the cache.
+pub(super) fn alone(rig: &Rig) -> Result<Findings> {
+    const MEASURED: usize = 5;
+    let desktops = clones_on_one_host(rig, WARMING + MEASURED)?;
     let boot = |desktop| rig.play("one desktop", vec![desktop], Then::Drain);
     let boots = desktops.into_iter().map(boot).collect::<Result<Vec<Observation>>>()?;
     let wait_s = |boot: &Observation| boot.outcome.desktops[0].wait.as_secs_f64();

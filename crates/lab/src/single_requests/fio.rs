@@ -51,23 +51,29 @@ impl Job {
             Until::Time(time) => fio.args(["--time_based".into(), format!("--runtime={}ms", time.as_millis())]),
             Until::Requests(count) => fio.arg(format!("--number_ios={count}")),
         };
-        let cpu_before = cpu_time(servers)?;
-        let output = fio.output().context("can't run fio; `scripts/install-tools test` installs it")?;
-        let cpu = cpu_time(servers)? - cpu_before;
-        ensure!(output.status.success(), "fio failed: {}", String::from_utf8_lossy(&output.stderr));
-
-        // The engine prints a line of its own before the report.
-        let start = output.stdout.iter().position(|byte| *byte == b'{').unwrap_or(0);
-        let report: Value = serde_json::from_slice(&output.stdout[start..])?;
-        let figures = &report["jobs"][0][direction];
-        let number = |value: &Value| value.as_f64().context("fio's report lacks a figure");
-        Ok(Timing {
-            p50_micros: number(&figures["lat_ns"]["percentile"]["50.000000"])? / 1e3,
-            p99_micros: number(&figures["lat_ns"]["percentile"]["99.000000"])? / 1e3,
-            per_second: number(&figures["iops"])?,
-            cpu_micros: cpu.as_secs_f64() * 1e6 / number(&figures["total_ios"])?,
-        })
+        time(fio, self.write, servers)
     }
+}
+
+/// Runs fio, which must report one group in JSON.
+pub fn time(mut fio: Command, is_writing: bool, servers: &[u32]) -> Result<Timing> {
+    let direction = if is_writing { "write" } else { "read" };
+    let cpu_before = cpu_time(servers)?;
+    let output = fio.output().context("can't run fio; `scripts/install-tools test` installs it")?;
+    let cpu = cpu_time(servers)? - cpu_before;
+    ensure!(output.status.success(), "fio failed: {}", String::from_utf8_lossy(&output.stderr));
+
+    // The engine prints a line of its own before the report.
+    let start = output.stdout.iter().position(|byte| *byte == b'{').unwrap_or(0);
+    let report: Value = serde_json::from_slice(&output.stdout[start..])?;
+    let figures = &report["jobs"][0][direction];
+    let number = |value: &Value| value.as_f64().context("fio's report lacks a figure");
+    Ok(Timing {
+        p50_micros: number(&figures["lat_ns"]["percentile"]["50.000000"])? / 1e3,
+        p99_micros: number(&figures["lat_ns"]["percentile"]["99.000000"])? / 1e3,
+        per_second: number(&figures["iops"])?,
+        cpu_micros: cpu.as_secs_f64() * 1e6 / number(&figures["total_ios"])?,
+    })
 }
 
 /// Of these processes together, their threads that have ended included.

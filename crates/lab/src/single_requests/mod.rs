@@ -1,7 +1,7 @@
 //! `blockpool-lab single-requests`: single requests, timed by fio. Times don't carry over between machines, so each is
 //! given as a ratio to `nbdkit memory`, measured just before it.
 
-mod fio;
+pub(crate) mod fio;
 mod rivals;
 mod round;
 
