@@ -61,6 +61,10 @@ impl Block {
         self.body.get().map_or(Some([self.key; _]), |body| body.words)
     }
 
+    pub fn many<'a>(contents: impl IntoIterator<Item = &'a Bytes>) -> Vec<Block> {
+        contents.into_iter().map(Block::new).collect()
+    }
+
     /// Cuts bytes into blocks, filling the last with zeros.
     pub fn split(bytes: &[u8]) -> Vec<Block> {
         let padded = |chunk: &[u8]| {
@@ -149,6 +153,7 @@ mod tests {
         let words = [[0; 8], [7; 8], [7, 7, 7, 7, 7, 7, 7, 8], [8, 7, 7, 7, 7, 7, 7, 7], [0, 0, 7, 0, 0, 0, 0, 0]];
         let contents: Vec<Bytes> = words.iter().map(|words| *Block::of_words(*words)).chain([odd]).collect();
         let blocks = Block::split(contents.as_flattened());
+        assert_eq!(Block::many(&contents), blocks);
         for (number, block) in blocks.iter().enumerate() {
             assert_eq!((**block, block.words()), (contents[number], words.get(number).copied()));
             assert_eq!(blocks.iter().filter(|other| other.fingerprint() == block.fingerprint()).count(), 1);

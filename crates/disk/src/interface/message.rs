@@ -3,10 +3,11 @@
 use super::command::CommandError;
 use super::head::Head;
 use blockpool_block::{
-    AttachmentChange, Block, BlockRange, DiskId, Fingerprint, FolderOp, FolderResult, MinLatency, Survey, Time, Volume,
+    AttachmentChange, Block, BlockRange, DiskId, Fingerprint, FolderOp, FolderResult, MinLatency, Survey, Time,
+    Unhashed, Volume,
 };
 use blockpool_store::{Description, Epoch, Position};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use std::time::Duration;
 
 /// The most blocks that one message carries.
@@ -85,14 +86,26 @@ pub struct Writes {
     /// Of their cut, if they are inherited. A move must not hide how late they are.
     pub age: Option<Duration>,
     /// Only zeros cover more than one block.
+    #[serde(deserialize_with = "hash_together")]
     pub entries: Vec<(BlockRange, Content)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Content {
-    Whole(Block),
+pub enum Content<B = Block> {
+    Whole(B),
     /// The receiver probably has this block already.
     Known(Fingerprint),
+}
+
+fn hash_together<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<(BlockRange, Content)>, D::Error> {
+    let entries = Vec::<(BlockRange, Content<Unhashed>)>::deserialize(deserializer)?;
+    let whole = entries.iter().filter_map(|(_, it)| if let Content::Whole(it) = it { Some(*it) } else { None });
+    let mut blocks = Unhashed::hash_all(&Vec::from_iter(whole)).into_iter();
+    let hashed = entries.into_iter().map(|(range, content)| match content {
+        Content::Whole(_) => (range, Content::Whole(blocks.next().expect("each has given a block"))),
+        Content::Known(fingerprint) => (range, Content::Known(fingerprint)),
+    });
+    Ok(hashed.collect())
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
