@@ -4,18 +4,25 @@
 //! has huge pages, because with small ones each new block is a page fault and most uses of one miss the TLB.
 
 use blockpool_block::Time;
-use std::ops::Range;
-use std::sync::mpsc::{Sender, channel};
+use std::ops::{Range, RangeInclusive};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-const AHEAD_BYTES: usize = 8 * HUGE_PAGE_BYTES;
+/// So much lies touched ahead of the heap's use: this part of the heap, within these bounds. The most is 40 ms of the
+/// fastest writes.
+const AHEAD_SHARE: usize = 64;
+const AHEAD_BYTES: RangeInclusive<usize> = 8 * HUGE_PAGE_BYTES..=64 * HUGE_PAGE_BYTES;
+/// In a virtual machine one thread clears under 1 GB a second. So each so many pages that wait get a thread.
+const PAGES_PER_THREAD: usize = 8;
 const CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
 /// While the cache first fills, a thread takes the faults just ahead of the heap's use. The first touch of a huge page
 /// would stop every desktop's I/O, for milliseconds if this is itself a virtual machine.
 pub struct Heap {
     untouched: Range<usize>,
+    ahead_bytes: usize,
     toucher: Sender<usize>,
     next_check: Time,
 }
@@ -25,8 +32,9 @@ impl Heap {
     pub fn prepare(memory_bytes: usize) -> std::io::Result<Heap> {
         let (toucher, pages) = channel();
         let untouched = reserve(memory_bytes);
-        std::thread::Builder::new().name("heap".into()).spawn(move || pages.into_iter().for_each(touch))?;
-        Ok(Heap { untouched, toucher, next_check: Time::default() })
+        std::thread::Builder::new().name("heap".into()).spawn(move || touch_all(pages))?;
+        let ahead_bytes = (memory_bytes / AHEAD_SHARE).clamp(*AHEAD_BYTES.start(), *AHEAD_BYTES.end());
+        Ok(Heap { untouched, ahead_bytes, toucher, next_check: Time::default() })
     }
 
     pub fn keep_ahead(&mut self, now: Time) {
@@ -38,10 +46,24 @@ impl Heap {
         let probe = std::hint::black_box(Vec::<u8>::with_capacity(HUGE_PAGE_BYTES));
         let end_of_use = probe.as_ptr().addr();
         self.untouched.start = self.untouched.start.max(end_of_use.next_multiple_of(HUGE_PAGE_BYTES));
-        while self.untouched.start < self.untouched.end.min(end_of_use + AHEAD_BYTES) {
+        while self.untouched.start < self.untouched.end.min(end_of_use + self.ahead_bytes) {
             let _ = self.toucher.send(self.untouched.start);
             self.untouched.start += HUGE_PAGE_BYTES;
         }
+    }
+}
+
+fn touch_all(pages: Receiver<usize>) {
+    while let Ok(first) = pages.recv() {
+        let waiting = Vec::from_iter([first].into_iter().chain(pages.try_iter()));
+        let next = AtomicUsize::new(0);
+        let work = || std::iter::from_fn(|| waiting.get(next.fetch_add(1, Relaxed)).copied()).for_each(touch);
+        std::thread::scope(|scope| {
+            let start = |_| std::thread::Builder::new().name("heap".into()).spawn_scoped(scope, work).ok();
+            let others = Vec::from_iter((1..waiting.len().div_ceil(PAGES_PER_THREAD)).filter_map(start));
+            work();
+            others.into_iter().for_each(|thread| thread.join().expect("touching doesn't panic"));
+        });
     }
 }
 
