@@ -51,7 +51,6 @@ pub struct Driver {
     at_array: Map<u64, AbortHandle>,
     array_watch: ArrayWatch,
     mailbox: Mailbox,
-    poller: Poller,
     alarm: Alarm,
     phase: Phase,
     errands: Errands,
@@ -97,12 +96,11 @@ impl Driver {
         let store_bytes = block_bytes(memory_bytes) - background.array.memory_of_threads() - layout.memory_bytes();
         Ok(Driver {
             host: Host::new(blockpool_host::Config { memory_bytes: store_bytes, ..config }, now),
-            shards: Shards::new(id, layout, buffer_bytes(memory_bytes), poller.clone(), &mailbox)?,
+            shards: Shards::new(id, layout, buffer_bytes(memory_bytes), poller, &mailbox)?,
             at_array: Map::default(),
             array_watch: ArrayWatch::new(background.array.has_separate_volumes()),
             background,
             mailbox,
-            poller,
             alarm,
             phase: Phase::Serving,
             errands: Errands::new(FIRST_ERRAND..),
@@ -129,7 +127,7 @@ impl Driver {
             self.settle();
             heap.keep_ahead(clock::now());
             let may_sleep = self.keep_time()?;
-            self.poller.wait(&mut found, may_sleep)?;
+            self.shards.wait(&mut found, may_sleep)?;
             for (token, _) in found.iter() {
                 match token {
                     MAILBOX_TOKEN => self.mailbox.take_all().into_iter().for_each(|event| self.handle_event(event)),

@@ -7,6 +7,7 @@ use rustix::io::Errno;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 const EVENTS_PER_WAIT: usize = 256;
 
@@ -48,6 +49,19 @@ impl Poller {
 
     pub fn change(&self, fd: impl AsFd, token: u64, interest: Interest) -> io::Result<()> {
         Ok(epoll::modify(&self.0, fd, EventData::new_u64(token), interest.flags())?)
+    }
+
+    /// Sleeps only if nothing has become ready within `patience`. Says how long it has polled.
+    pub fn poll_then_wait(&self, found: &mut Readiness, patience: Duration) -> io::Result<Duration> {
+        let (began, mut polled) = (Instant::now(), Duration::ZERO);
+        while polled < patience {
+            self.wait(found, false)?;
+            if !found.is_empty() {
+                return Ok(polled);
+            }
+            polled = began.elapsed();
+        }
+        self.wait(found, true).map(|()| polled)
     }
 
     /// With `sleep`, waits until something is ready or a signal comes.

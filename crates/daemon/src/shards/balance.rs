@@ -1,9 +1,9 @@
 //! When a shard gets a worker, and when it comes back. A mistake here costs only time (journal/every-core.md).
 
 /// A worker adds two wake-ups to each request. From this load on, the queue at the driver costs more.
-const LEND_ABOVE: f64 = 0.8;
+const LEND_ABOVE: f64 = 0.7;
 /// Far enough below that for a load that wavers.
-const RECALL_BELOW: f64 = 0.6;
+const RECALL_BELOW: f64 = 0.5;
 /// A shard with less load than this would cost the driver as much in wake-ups as it does now.
 const LEAST_LENT: f64 = 0.03;
 
@@ -48,7 +48,7 @@ mod tests {
     fn a_full_driver_lends_its_busiest_shard_unless_that_is_idle_or_alone() {
         assert_eq!(choice(0.95, &[(false, 0.1), (true, 0.9), (false, 0.3)]), Some(Move::Lend(2)));
         assert_eq!(choice(0.95, &[(false, 0.001), (true, 0.9)]), None);
-        assert_eq!(choice(0.7, &[(false, 0.3), (false, 0.3)]), None);
+        assert_eq!(choice(0.65, &[(false, 0.3), (false, 0.3)]), None);
         assert_eq!(choice(0.95, &[(false, 0.8), (false, 0.001)]), None);
     }
 

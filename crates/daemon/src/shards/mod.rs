@@ -45,14 +45,16 @@ const WORKER_BYTES: usize = 8 << 20;
 const WORKERS_SHARE: usize = 64;
 /// If a worker is this far behind, the pool's messages are dropped, as they are by a full link. Credit bounds the log's.
 const MOST_UNTAKEN_JOBS: usize = 8192;
+/// About what two wake-ups take. A worker's next request or the driver's answer usually comes sooner.
+const POLLING: Duration = Duration::from_micros(50);
 const BALANCE_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The budgets bound what clients' inputs hold.
-const CLIENTS_LIMITS: Limits = Limits { deliveries: 256, spares: 256 };
+const CLIENTS_LIMITS: Limits = Limits { deliveries: 256, spares: 256, polling: POLLING };
 /// A read may complete a message of 1 MiB, and bring 256 KiB more.
-const LINKS_LIMITS: Limits = Limits { deliveries: 4, spares: 320 };
+const LINKS_LIMITS: Limits = Limits { deliveries: 4, spares: 320, polling: Duration::ZERO };
 /// The same with messages of 512 KiB.
-const BULK_LIMITS: Limits = Limits { deliveries: 6, spares: 192 };
+const BULK_LIMITS: Limits = Limits { deliveries: 6, spares: 192, polling: Duration::ZERO };
 
 /// Which shards there are, by number: the clients', then the links', then the bulk lane's.
 #[derive(Clone, Copy)]
@@ -100,7 +102,7 @@ pub struct Shards {
     routes: Map<(HostId, Lane), usize>,
     routes_so_far: Map<Lane, usize>,
     dropped_messages: u64,
-    /// When the loads were last measured, and the driver's CPU time by then.
+    /// When the loads were last measured, and the driver's CPU time by then, with what it has polled since.
     balanced: (Time, Duration),
 }
 
@@ -142,6 +144,15 @@ impl Shards {
         })
     }
 
+    /// Waits on the driver's poller. Polling doesn't count as load.
+    pub fn wait(&mut self, found: &mut Readiness, may_sleep: bool) -> io::Result<()> {
+        if may_sleep && self.shards[self.layout.clients()].iter().any(Shard::is_lent) {
+            self.desk.poller.poll_then_wait(found, POLLING).map(|polled| self.balanced.1 += polled)
+        } else {
+            self.desk.poller.wait(found, may_sleep)
+        }
+    }
+
     /// For a shard that the driver's poller has reported. Pass what it finds to [`handle_ready`](Shards::handle_ready).
     pub fn poll(&mut self, shard: usize, found: &mut Readiness) -> io::Result<()> {
         self.shards[shard].poll(found, &mut self.desk)
@@ -180,7 +191,7 @@ impl Shards {
             is_lent: it.is_lent(),
             share: it.take_busy_time().div_duration_f64(interval),
         });
-        balance::choose((self.balanced.1 - cpu_before).div_duration_f64(interval), &Vec::from_iter(loads))
+        balance::choose(self.balanced.1.saturating_sub(cpu_before).div_duration_f64(interval), &Vec::from_iter(loads))
             .map_or(Ok(()), |it| self.make(it))
     }
 

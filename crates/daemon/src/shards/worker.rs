@@ -8,16 +8,19 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 const JOBS_TOKEN: u64 = u64::MAX;
 
-/// What bounds the memory of a worker.
+/// What a worker may take.
 #[derive(Clone, Copy)]
 pub struct Limits {
     /// It reads no further while the driver has yet to take the inputs of this many reads.
     pub deliveries: usize,
     /// The most blocks that one read brings. It reads only while it has spares for as many.
     pub spares: usize,
+    /// How long it looks for work before it sleeps.
+    pub polling: Duration,
 }
 
 struct Channel {
@@ -96,7 +99,7 @@ impl Worker {
 fn serve(shard: &SharedSockets, channel: &Channel, limits: Limits) -> io::Result<()> {
     let (mut found, mut buffers) = (Readiness::default(), Buffers::default());
     while !channel.is_ending.load(SeqCst) {
-        shard.poller.wait(&mut found, true)?;
+        shard.poller.poll_then_wait(&mut found, limits.polling)?;
         for (token, ready) in found.iter().take_while(|_| wait_for_room(channel, limits)) {
             shard.work(|sockets| {
                 match token {
