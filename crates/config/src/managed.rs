@@ -63,6 +63,10 @@ impl Managed {
         format!("https://{}", SocketAddr::new(address, CLIENT_PORT))
     }
 
+    pub fn port_of(url: &str) -> Option<SocketAddr> {
+        url.strip_prefix("https://")?.parse().ok()
+    }
+
     pub fn peer_url(&self) -> String {
         format!("https://{}", self.peer_port())
     }

@@ -2,19 +2,26 @@
 
 use super::services;
 use anyhow::{Context, Result, ensure};
-use blockpool_cluster::etcd::Quorum;
 use blockpool_config::{Config, Managed, Seat};
-use std::net::IpAddr;
+use std::net::{IpAddr, TcpStream};
+use std::time::Duration;
+
+/// Allows for a lost packet.
+const ANSWERS_WITHIN: Duration = Duration::from_secs(3);
 
 /// Only the seat changes here. The service sets the old data aside when it takes its new one.
 pub async fn reset(config: &Config, first: IpAddr) -> Result<()> {
     let managed = config.etcd.managed.as_ref().context("this site runs an etcd of its own; see docs/own-etcd.md")?;
     let (lock, is_first) = (managed.lock_seat()?, first == managed.address);
-    if is_first && let Ok(endpoints) = managed.endpoints() {
-        ensure!(
-            Quorum::new(endpoints, &config.credentials()?).census(&config.host()?.name, None).await.is_err(),
-            "etcd works without this host, so it is not lost; to join it again, give another host's address with --first"
-        );
+    if is_first {
+        // Members that are only electing a leader would go on as a second etcd, so none may run at all.
+        for member in managed.endpoints().iter().flatten().filter_map(|url| Managed::port_of(url)) {
+            ensure!(
+                TcpStream::connect_timeout(&member, ANSWERS_WITHIN).is_err(),
+                "etcd still runs at {member}; if it is lost, first stop blockpool-etcd on every host, and otherwise give \
+                 another host's address with --first"
+            );
+        }
     }
     managed.set_endpoints(&[Managed::client_url_at(first)])?;
     managed.set_seat(&if is_first { Seat::Founding { token: rand::random() } } else { Seat::None })?;

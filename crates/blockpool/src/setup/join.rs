@@ -8,8 +8,8 @@ use crate::commands::Operator;
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_cluster::etcd::{Etcd, VOTERS};
 use blockpool_cluster::tls::{Authority, JoinToken, Vault};
-use blockpool_config::{Config, HostConfig, Seat};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use blockpool_config::{Config, HostConfig, Managed, Seat};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
 
 pub async fn join(token: &JoinToken, address: Option<IpAddr>, options: &HostOptions) -> Result<String> {
     let vault = Vault::on(&options.array);
@@ -80,7 +80,7 @@ async fn ensure_is_new(etcd: &Etcd, host: &HostConfig) -> Result<()> {
 
 /// Asks the routing table. Nothing is sent.
 fn address_towards(endpoints: &[String]) -> Option<IpAddr> {
-    let member: SocketAddr = endpoints.first()?.strip_prefix("https://")?.parse().ok()?;
+    let member = Managed::port_of(endpoints.first()?)?;
     let any = if member.is_ipv4() { IpAddr::from(Ipv4Addr::UNSPECIFIED) } else { Ipv6Addr::UNSPECIFIED.into() };
     let socket = UdpSocket::bind((any, 0)).ok()?;
     socket.connect(member).ok()?;

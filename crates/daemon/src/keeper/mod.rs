@@ -9,7 +9,7 @@ mod plan;
 mod ports;
 
 use crate::process::tell_systemd;
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use blockpool_cluster::etcd::{Census, EtcdError, EtcdMember, Quorum, VOTERS, member_name};
 use blockpool_cluster::tls::Credentials;
 use blockpool_config::{Managed, Seat};
@@ -79,7 +79,7 @@ impl Keeper<'_> {
         match plan::next_step(&self.seat, &census, &self.managed.peer_url()) {
             Step::Take(seat) => self.take(seat).await?,
             Step::Apply => self.apply(census.cluster_id).await?,
-            Step::Promote(id) => self.quorum.promote(id).await?,
+            Step::Promote(id) => self.quorum.promote(id).await.map_err(not_yet)?,
             Step::Remove(id) => self.quorum.remove(id).await?,
             Step::WaitFor(learner) => self.wait_for(learner).await?,
             Step::Rest if self.is_spare() => sleep(LONG_REST).await,
@@ -140,7 +140,7 @@ impl Keeper<'_> {
 
     async fn apply(&mut self, cluster_id: u64) -> Result<()> {
         member::set_data_aside(self.managed)?;
-        let (member_id, members) = self.quorum.add_learner(&self.managed.peer_url()).await?;
+        let (member_id, members) = self.quorum.add_learner(&self.managed.peer_url()).await.map_err(not_yet)?;
         // etcd finds itself in this list by name, and the others by address.
         let name =
             |member: &EtcdMember| if member.id == member_id { member_name(self.name) } else { member.id.to_string() };
@@ -155,5 +155,13 @@ impl Keeper<'_> {
         }
         sleep(SHORT_REST).await;
         Ok(())
+    }
+}
+
+/// etcd turns a new member away until the others have been up for 5 s, and a learner until it has caught up.
+fn not_yet(error: EtcdError) -> anyhow::Error {
+    match error {
+        EtcdError::Unreachable(why) => anyhow!("waiting for a place in etcd ({why})"),
+        other => other.into(),
     }
 }

@@ -43,7 +43,7 @@ procedures! {
     setting_up::eight_commands_lead_to_a_running_vm: GETTING_STARTED, ["Installing", "A first VM"];
     setting_up::a_fourth_host_takes_the_place_of_one_that_leaves: OPERATIONS, ["Adding a host"];
     setting_up::the_first_host_dies_and_is_replaced: OPERATIONS, ["Replacing a dead host"];
-    setting_up::a_lost_certificate_is_shut_out_of_etcd: SECURITY, ["Revocation"];
+    setting_up::a_lost_certificate_assert_shut_out_of_etcd: SECURITY, ["Revocation"];
     installing::bare_hosts_become_a_cluster: OWN_ETCD, site::INSTALLING;
     installing::the_drill_fences_a_frozen_host_once_it_is_off: OPERATIONS, ["The drill"];
     installing::prometheus_accepts_its_configuration: OPERATIONS, ["Watching"];

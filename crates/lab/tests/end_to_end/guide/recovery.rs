@@ -11,7 +11,7 @@ pub fn etcd_is_lost_under_running_guests(guide: &Procedure) {
     let site = managed_site();
     let [stop, reset, recover] = ["systemctl stop", "etcd reset", "blockpool recover"].map(|words| guide.next(words));
     let refusal = |before| site.start("hv1", &format!("{before}\n{}", reset.text)).finish().stderr;
-    assert!(refusal("").contains("is running") && refusal(&stop.text).contains("is not lost"));
+    assert!(refusal("").contains("is running") && refusal(&stop.text).contains("still runs at"));
     recover_under_guests(&site, [stop, reset, recover]);
     site.sh(ANY, "until [ \"$(jq length /var/lib/blockpool/endpoints.json)\" = 3 ]; do sleep 0.2; done");
 }
@@ -27,7 +27,7 @@ pub fn a_sites_own_etcd_is_emptied_and_told_of_revocations(guide: &Procedure) {
     site.sh("hv3", "systemctl stop etcd");
     // hv3 is no member any more, and stays on only for its callers.
     site.run(tell.with("systemctl restart", "[ $HOSTNAME = hv3 ] || systemctl restart"));
-    callers.into_iter().for_each(|caller| caller.is_shut_out(&site));
+    callers.into_iter().for_each(|caller| caller.assert_shut_out(&site));
     site.sh(ANY, "blockpool disk create after --size 1MiB");
 }
 

@@ -58,6 +58,11 @@ fn wait_for_members(site: &Site, host: &str, numbers: [u8; 3]) {
     site.sh(host, &format!("until grep -qxF '{urls}' /var/lib/blockpool/endpoints.json; do sleep 0.2; done"));
 }
 
+/// Returns once the other two have a leader, for which a command waits.
+fn stop_member(site: &Site, host: &str) {
+    site.sh(host, "systemctl stop blockpool-etcd; blockpool disk list");
+}
+
 #[track_caller]
 fn assert_refused(site: &Site, machine: &str, arguments: &str, words: &str) {
     let ended = site.start(machine, &format!("blockpool {arguments}")).finish();
@@ -100,7 +105,7 @@ with contextlib.suppress(OSError, http.client.HTTPException):
 
     /// Its connection ends, and it gets no other.
     #[track_caller]
-    pub fn is_shut_out(mut self, site: &Site) {
+    pub fn assert_shut_out(mut self, site: &Site) {
         self.open.succeeds();
         let again = site.start(self.machine, &self.ask_once).finish();
         assert!(!again.status.success() && !again.stderr.contains("ConnectionRefused"), "{again:?}");
@@ -136,7 +141,7 @@ pub fn the_first_host_dies_and_is_replaced(guide: &Procedure) {
     site.sh(ANY, "until grep -q 'hv1: down' <(blockpool status); do sleep 0.5; done");
     assert!(callers.iter_mut().all(|caller| caller.open.is_running()));
     let invitation = site.run(guide.next("forget"));
-    callers.into_iter().for_each(|caller| caller.is_shut_out(&site));
+    callers.into_iter().for_each(|caller| caller.assert_shut_out(&site));
 
     site.start_bare(&["hv1"]);
     site.mount_on("hv1", "array", ARRAY);
@@ -144,7 +149,7 @@ pub fn the_first_host_dies_and_is_replaced(guide: &Procedure) {
     admit_qemu(&site, "hv1");
     // Only the new member makes a quorum now, also for daemons that started before it.
     wait_for_members(&site, "hv2", [1, 2, 3]);
-    site.sh("hv2", "systemctl stop blockpool-etcd");
+    stop_member(&site, "hv2");
     assert_nothing_lost(&site, "array", [start_afresh(&site, "hv1", &dead, dead.acknowledged), vm2, vm3]);
 }
 
@@ -172,14 +177,14 @@ pub fn a_fourth_host_takes_the_place_of_one_that_leaves(guide: &Procedure) {
     assert_nothing_lost(&site, "array", [vm1, vm2, Guest::start(&site, "hv3", "vm3", content)]);
 }
 
-pub fn a_lost_certificate_is_shut_out_of_etcd(guide: &Procedure) {
+pub fn a_lost_certificate_assert_shut_out_of_etcd(guide: &Procedure) {
     let site = managed_site();
     site.run(guide.next("ca enrol"));
     let caller = EtcdCaller::connect(&site, ANY, "laptop", 2379);
     assert!(!site.start(ANY, &caller.ask_once.replace("2379", "2380")).finish().status.success());
     let list = site.run(guide.next("ca revoke"));
     assert!(list.lines().all(|line| line.starts_with("laptop") == line.ends_with("revoked")), "{list}");
-    caller.is_shut_out(&site);
+    caller.assert_shut_out(&site);
 }
 
 #[test]
@@ -233,7 +238,7 @@ fn init_and_join_refuse_mistakes_and_are_finished_after_a_kill_at_any_step() {
     let before = site.sh("hv1", seat);
     site.sh("hv1", "systemctl stop blockpool-etcd; rm -r /var/lib/blockpool/etcd; systemctl start blockpool-etcd");
     site.sh("hv1", &format!("until {seat} | grep -vxF {}; do sleep 0.2; done", before.trim()));
-    site.sh("hv3", "systemctl stop blockpool-etcd");
+    stop_member(&site, "hv3");
     assert_nothing_lost(&site, "array", guests);
 }
 
@@ -244,8 +249,11 @@ fn kill_at_each_step(site: &Site, host: &str, arguments: &str) -> String {
     let script = format!(
         r#"cat >/usr/sbin/etcd <<'END'
 #!/bin/sh
-[ "$1" = --version ] || {{ rm "$0"; kill -KILL "$PPID"; }}
-exec /usr/bin/etcd "$@"
+[ "$1" != --version ] || exit 0
+rm "$0"
+/usr/bin/etcd "$@" &
+until [ -e clients:0 ]; do sleep 0.01; done
+kill -KILL $! "$PPID"
 END
         chmod +x /usr/sbin/etcd
         is_killed() {{
