@@ -40,7 +40,9 @@ pub async fn delete_unneeded(io: &impl Io, epoch: Epoch, counted: &View) -> Resu
     let newest_record = listed.iter().filter_map(record).filter(|record| record.epoch == epoch).max();
     let may_go = |file: &&File| match **file {
         // A reset must leave no copies of what it has discarded.
-        File::Numbered(file) if file.kind == Kind::Pack => counted.0.checkpoint.layers.is_empty(),
+        File::Numbered(file) if file.kind == Kind::Pack => {
+            counted.0.checkpoint.layers.is_empty() && file.epoch <= counted.checkpoint().epoch
+        }
         File::Numbered(file) if file.epoch == epoch => file.number < settled_below,
         File::Header(position) if position.epoch == epoch => position < counted.position(),
         File::Record(position) if position.epoch == epoch => Some(position) < newest_record,

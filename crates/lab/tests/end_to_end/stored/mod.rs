@@ -4,6 +4,7 @@ mod costs;
 mod damage;
 mod exporting;
 mod going_back;
+mod packs;
 mod restoring;
 mod snapshots;
 mod space;
