@@ -33,9 +33,9 @@ const RELEASE_AFTER_MEMORIES: u64 = 2;
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(600);
 /// An image that hangs for this long is left out of the round, so that the others go on.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// A turn looks at this many of this host's pages, or at that many of all, and takes well under a millisecond.
+/// A turn looks at the blocks of this many pages, or passes over that many, so that it holds no request up.
 const TURN_OWN_PAGES: usize = 16;
-const TURN_PAGES: usize = 2048;
+const TURN_PAGES: usize = 512;
 const BETWEEN_TURNS: Duration = Duration::from_millis(1);
 
 enum State {
@@ -241,7 +241,7 @@ impl Prewarmer {
                     return State::Waiting(Wait { image, since: now, least_delay: None, what });
                 }
             }
-            own_pages += 1;
+            own_pages += usize::from(images.maps().has_piece(page));
             if own_pages == TURN_OWN_PAGES {
                 break;
             }
