@@ -22,8 +22,8 @@ pub const MOST_IMAGES: usize = 1024;
 /// A round ends when a host has room for fewer primaries than fill this share of its memory. They then have about
 /// half of it, and the other half is left to the logs and to the copies that its guests read.
 const LEAST_ROOM: f64 = 0.375;
-/// Each input that comes while guests wait for blocks here puts prewarming off by this, up to a limit. So a boot stops
-/// it, and the odd miss of an idle desktop only slows it.
+/// Each op for a disk's own blocks puts prewarming off by this, up to a limit. So does each input that comes while guests
+/// wait for an image here. A boot or a heavy writer thus stops it, and an idle desktop only slows it.
 const PUT_OFF_BY: Duration = Duration::from_millis(30);
 const MOST_PUT_OFF: Duration = Duration::from_secs(2);
 /// Once its guests have fetched this many times its memory from other hosts, a host gives the room of what is still
@@ -118,6 +118,12 @@ impl Prewarmer {
         self.pace.note_guest(now);
     }
 
+    /// Guests here have caused so many ops of the array, or other events that they waited for.
+    pub fn stand_aside(&mut self, now: Time, events: u32) {
+        self.pace.note_guest(now);
+        self.quiet_from = (self.quiet_from.max(now) + PUT_OFF_BY * events).min(now + MOST_PUT_OFF);
+    }
+
     /// This host may have become the home of other pages.
     pub fn handle_new_placement(&mut self, now: Time) {
         if !self.images.is_empty() {
@@ -156,8 +162,7 @@ impl Prewarmer {
             _ => None,
         };
         if images.is_busy_beside(own_page) {
-            self.pace.note_guest(now);
-            self.quiet_from = (self.quiet_from.max(now) + PUT_OFF_BY).min(now + MOST_PUT_OFF);
+            self.stand_aside(now, 1);
         }
         if let Some(rest) = self.end_wait(services, images) {
             self.state = State::Resting { until: now + rest };

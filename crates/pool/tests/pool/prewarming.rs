@@ -113,6 +113,17 @@ fn it_stands_aside_while_a_guest_boots() {
 }
 
 #[test]
+fn it_stands_aside_while_a_guest_writes_much() {
+    let mut cluster = Cluster::new(1, 1 << 16);
+    for start in (0..3200).step_by(64) {
+        cluster.bed.call(0, |pool, now| pool.keep(now, own_blocks(start..start + 64)));
+        cluster.prewarm(&[&image(2)], SECOND / 10);
+    }
+    assert_eq!(cluster.bed.array.ops, 0);
+    assert!(cluster.prewarm(&[&image(2)], 10 * SECOND) > 0);
+}
+
+#[test]
 fn many_hosts_leave_a_slow_array_without_a_long_queue() {
     let mut cluster = Cluster::new(64, 1 << 14);
     cluster.bed.array.op_time = Duration::from_micros(500);
