@@ -22,7 +22,7 @@ pub const MOST_IMAGES: usize = 1024;
 /// A round ends when a host has room for fewer primaries than fill this share of its memory. They then have about
 /// half of it, and the other half is left to the logs and to the copies that its guests read.
 const LEAST_ROOM: f64 = 0.375;
-/// Each op for a disk's own blocks puts prewarming off by this, up to a limit. So does each input that comes while guests
+/// Each of a disk's requests to the array puts prewarming off by this, up to a limit. So does each input that comes while guests
 /// wait for an image here. A boot or a heavy writer thus stops it, and an idle desktop only slows it.
 const PUT_OFF_BY: Duration = Duration::from_millis(30);
 const MOST_PUT_OFF: Duration = Duration::from_secs(2);
@@ -113,15 +113,10 @@ impl Prewarmer {
         }
     }
 
-    /// A guest has used its disk's own blocks, and so may need the array.
-    pub fn note_guest(&mut self, now: Time) {
+    /// A guest here needs the array, or another host.
+    pub fn stand_aside(&mut self, now: Time) {
         self.pace.note_guest(now);
-    }
-
-    /// Guests here have caused so many ops of the array, or other events that they waited for.
-    pub fn stand_aside(&mut self, now: Time, events: u32) {
-        self.pace.note_guest(now);
-        self.quiet_from = (self.quiet_from.max(now) + PUT_OFF_BY * events).min(now + MOST_PUT_OFF);
+        self.quiet_from = (self.quiet_from.max(now) + PUT_OFF_BY).min(now + MOST_PUT_OFF);
     }
 
     /// This host may have become the home of other pages.
@@ -162,7 +157,7 @@ impl Prewarmer {
             _ => None,
         };
         if images.is_busy_beside(own_page) {
-            self.stand_aside(now, 1);
+            self.stand_aside(now);
         }
         if let Some(rest) = self.end_wait(services, images) {
             self.state = State::Resting { until: now + rest };

@@ -1,6 +1,7 @@
 //! An idle pool fills itself with the images, and no guest pays for that.
 
 use super::*;
+use blockpool_pool::Pool;
 
 const BLOCKS: u64 = 1 << 13;
 
@@ -115,9 +116,9 @@ fn it_stands_aside_while_a_guest_boots() {
 #[test]
 fn it_stands_aside_while_a_guest_writes_much() {
     let mut cluster = Cluster::new(1, 1 << 16);
-    for start in (0..3200).step_by(64) {
-        cluster.bed.call(0, |pool, now| pool.keep(now, own_blocks(start..start + 64)));
-        cluster.prewarm(&[&image(2)], SECOND / 10);
+    for _ in 0..200 {
+        cluster.bed.call(0, Pool::note_disks_request);
+        cluster.prewarm(&[&image(2)], SECOND / 50);
     }
     assert_eq!(cluster.bed.array.ops, 0);
     assert!(cluster.prewarm(&[&image(2)], 10 * SECOND) > 0);
@@ -127,7 +128,7 @@ fn it_stands_aside_while_a_guest_writes_much() {
 fn many_hosts_leave_a_slow_array_without_a_long_queue() {
     let mut cluster = Cluster::new(64, 1 << 14);
     cluster.bed.array.op_time = Duration::from_micros(500);
-    (0..64).for_each(|host| cluster.bed.call(host, |pool, now| pool.keep(now, own_blocks(0..1))));
+    (0..64).for_each(|host| cluster.bed.call(host, Pool::note_disks_request));
     cluster.prewarm(&[&image(0)], SECOND);
     let miss = |number: u64| {
         cluster.bed.run_for(SECOND / 4);
