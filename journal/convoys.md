@@ -15,11 +15,13 @@ Figures are p99 waits in seconds, and single runs of the model unless they say o
 | `storm-lag` | 12.8 | 12.0 | 11.9 |
 | `workday` | 8.03 | 6.49 | 6.46 |
 | `morning-few-ops` | 12.7 | 9.33 | 9.20 |
+| `head-cold` | 56.4 | | 54.4 |
+| `head-restart` | 11.8 | | 11.9 |
 | `storm-restart` | 2.07 | 2.02 | 2.07 |
 | `standstills` | 2.76 | 2.79 | 2.78 |
 
 **What got worse,** and was not looked into: in `storm-cold`, the longest stall (0.33 to 0.58) and the age of the oldest unlogged write (11.9 to 16.8); that age in `storm-kill` (6.8 to 8.8); and in `standstills`,
-the p99 of a read (68 to 83 ms) and the longest stall (0.53 to 0.81). Branches add up to a third to the few bytes between hosts in `workday` and `standstills`.
+the p99 of a read (68 to 83 ms) and the longest stall (0.53 to 0.81). Branches add up to a third to the few bytes between hosts in `workday` and `standstills`. In `head-cold` scouts add a quarter to them, and 4% to the read ops.
 
 **The target was 0.6.** A boot is a chain of 10,574 pages, each of which is known only when the one before has come. At 5 ms that is 50 s. On noisy machines a page takes about 10 ms with no hop at all,
 and six scouts alone were found to wait 123 s. So hiding hops ends at about 0.6 to 0.7, and only [prewarming](prewarming.md) or a trace goes further. `storm-head` has two desktops an image, and so hardly a convoy.
