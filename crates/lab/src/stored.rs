@@ -21,14 +21,23 @@ struct Folders(Mutex<Box<dyn Stream>>);
 /// Every range that a drained disk has written or discarded, in order. All others are its image's.
 pub async fn written(array: &Control, disk: DiskId) -> Result<Vec<(BlockRange, Written)>> {
     let folders = Folders(Mutex::new(array.open_folders().await?));
-    let FolderReply::Head(head) = folders.call(FolderOp::ReadHead { disk }).await?? else { bail!("it has no head") };
-    let Head { epoch, base, .. } = head.try_into()?;
-    let end = find_end(&folders, &PageCache::new(PAGE_CACHE_BYTES), disk, epoch, base, None).await?;
+    loop {
+        let head = folders.head(disk).await?;
+        let written = written_under(&folders, disk, &head).await;
+        // Hosts tidy closed disks, and delete files only under a later head (S14).
+        if written.is_ok() || folders.head(disk).await? == head {
+            return written;
+        }
+    }
+}
+
+async fn written_under(folders: &Folders, disk: DiskId, head: &Head) -> Result<Vec<(BlockRange, Written)>> {
+    let end = find_end(folders, &PageCache::new(PAGE_CACHE_BYTES), disk, head.epoch, head.base, None).await?;
     ensure!(end.lost.is_none(), "its folder ends before a position that it has had");
     ensure!(end.view.description().home.is_none(), "it is a plain disk");
 
     let (mut export, mut written) = (Export::new(&end.view), Vec::new());
-    while let Some(pieces) = export.next(&folders).await {
+    while let Some(pieces) = export.next(folders).await {
         for (range, piece) in pieces {
             let content = match piece.with_context(|| format!("blocks {range:?} are unreadable"))? {
                 Piece::Unwritten => continue,
@@ -45,6 +54,11 @@ pub async fn written(array: &Control, disk: DiskId) -> Result<Vec<(BlockRange, W
 }
 
 impl Folders {
+    async fn head(&self, disk: DiskId) -> Result<Head> {
+        let FolderReply::Head(head) = self.call(FolderOp::ReadHead { disk }).await?? else { bail!("it has no head") };
+        Ok(head.try_into()?)
+    }
+
     async fn call(&self, op: FolderOp) -> Result<FolderResult> {
         let mut stream = self.0.lock().await;
         let (mut outgoing, mut incoming) = folder_frames(&mut *stream);
