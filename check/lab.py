@@ -23,7 +23,7 @@ class Lab:
         self.should_run = set()  # hosts whose end would be a crash of their own
         self._starting = {}
 
-    def up(self, hosts, memory_mib, iops, etcd_members, settings, latency_ms, racks):
+    def up(self, hosts, memory_mib, iops, etcd_members, settings, latency_ms, racks, prewarms):
         """Also moves this thread into the lab's network, and with it all threads and commands that start later."""
         options = ["--hosts", hosts, "--memory", f"{memory_mib}MiB", "--replicas", self.replicas, "--backend", self.backend]
         options += ["--etcd-members", etcd_members, "--namespaces", "--programs", self.programs, *(word for line in settings for word in ["--set", line])]
@@ -31,6 +31,8 @@ class Lab:
             options += ["--array-iops", iops, "--array-latency", f"{latency_ms}ms", "--array-option=--volatile-cache"]
         if racks:
             options += ["--failure-domains", racks]
+        if prewarms:
+            options += ["--prewarm"]
         self.control("up", *options)
         self.manifest = json.loads((self.folder / "lab.json").read_text())
         self.sockets = {host["name"]: host["socket"] for host in self.manifest["hosts"]}

@@ -86,7 +86,7 @@ class Client:
 
 
 class Rig:
-    def __init__(self, programs, folder, backend, replicas, seed):
+    def __init__(self, programs, folder, backend, replicas, seed, prewarms):
         self.folder, self.draw, self.record = folder, random.Random(seed), Record(folder / "record")
         self.lab = Lab(programs, folder / "lab", backend, replicas, self.record)
         self.replicas, self.shapes, self.guests, self.disks, self._images = replicas, {}, {}, [], {}
@@ -94,13 +94,14 @@ class Rig:
         self._peaks, self._loop, self.last_output, self.folders = {}, None, "", {}
         self.layouts, self.damaged = {}, set()  # The folders of the latter have been damaged for good.
         self._next_layouts = itertools.cycle(random.Random(f"{seed} {backend} {replicas}").sample(["plain", "layered"], 2))
+        self.grown_sizes = {}  # Those that a disk may have, if it is larger than the part that its guest uses.
+        self._prewarms = prewarms
 
     # Setting the scene
-        self.grown_sizes = {}  # Those that a disk may have, if it is larger than the part that its guest uses.
 
     def up(self, spare_hosts=2, memory_mib=16, iops=20000, etcd_members=1, settings=(), latency_ms=5, racks=None):
         self._memory_mib = memory_mib
-        self.lab.up(self.replicas + 1 + spare_hosts, memory_mib, iops, etcd_members, settings, latency_ms, racks)
+        self.lab.up(self.replicas + 1 + spare_hosts, memory_mib, iops, etcd_members, settings, latency_ms, racks, self._prewarms)
         self.manager = Manager(self.lab.programs / "blockpool", self.lab.folder / "blockpool.toml", self.record.add)
         self._loop = asyncio.new_event_loop()
         for work in [self._loop.run_forever, self._watch_processes, self._watch_array]:
