@@ -3375,3 +3375,21 @@ def racing_commands(rig):
     make_anew()
     rig.must_run([P.DELETE], *delete)
     rig.finish()
+
+
+# Hosts that use several cores
+
+
+def _on_busy_hosts(play):
+    def busy(rig):
+        rig.is_busy = True
+        play(rig)
+
+    busy.__name__, busy.__doc__ = f"busy_{play.__name__}", f"`{play.__name__}` on large hosts, whose drivers are full again and again and lend their sockets to workers."
+    episode(EPISODES[play.__name__][1])(busy)
+
+
+for _play in [crashes, delays, owner_away, too_few_peers, switches, snapshots, shutdown_amid_moves, restless_restarts, restless_links]:
+    _on_busy_hosts(_play)
+for _play in [revoked_host, two_programs, failed_migrations, vms_run_twice, stale_owner, growth, strangers]:
+    _on_busy_hosts(_play)

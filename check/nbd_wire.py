@@ -6,8 +6,8 @@ import struct
 
 READ, WRITE, FLUSH, TRIM, ZERO = 0, 1, 3, 4, 6
 FUA, NO_HOLE = 1, 2
-OPTION_GO, OPTION_STRUCTURED = 7, 8
-SIMPLE_REPLY = 0x67446698
+OPTION_EXPORT_NAME, OPTION_GO, OPTION_STRUCTURED = 1, 7, 8
+REQUEST, SIMPLE_REPLY = 0x25609513, 0x67446698
 EPERM = 1
 
 
@@ -45,7 +45,7 @@ class Connection:
             answer.set_result(None)
         else:
             self._open[cookie] = {"answer": answer, "offset": offset, "length": length if command == READ else 0, "chunks": [], "error": 0}
-            self._writer.write(struct.pack(">IHHQQI", 0x25609513, flags, command, cookie, offset, length) + data)
+            self._writer.write(struct.pack(">IHHQQI", REQUEST, flags, command, cookie, offset, length) + data)
         return answer
 
     def send_bytes(self, data):

@@ -11,6 +11,7 @@ import random
 import re
 import shutil
 import subprocess
+import sys
 import threading
 import time
 import urllib.request
@@ -95,17 +96,26 @@ class Rig:
         self.layouts, self.damaged = {}, set()  # The folders of the latter have been damaged for good.
         self._next_layouts = itertools.cycle(random.Random(f"{seed} {backend} {replicas}").sample(["plain", "layered"], 2))
         self.grown_sizes = {}  # Those that a disk may have, if it is larger than the part that its guest uses.
-        self._prewarms = prewarms
+        self._prewarms, self.is_busy, self._neighbours, self._workers = prewarms, False, [], {}
 
     # Setting the scene
 
     def up(self, spare_hosts=2, memory_mib=16, iops=20000, etcd_members=1, settings=(), latency_ms=5, racks=None):
-        self._memory_mib = memory_mib
+        self._memory_mib = memory_mib = self.draw.choice([1024, 2048, 4096]) if self.is_busy else memory_mib
         self.lab.up(self.replicas + 1 + spare_hosts, memory_mib, iops, etcd_members, settings, latency_ms, racks, self._prewarms)
         self.manager = Manager(self.lab.programs / "blockpool", self.lab.folder / "blockpool.toml", self.record.add)
         self._loop = asyncio.new_event_loop()
         for work in [self._loop.run_forever, self._watch_processes, self._watch_array]:
             threading.Thread(target=work, daemon=True).start()
+        if self.is_busy:
+            self._start_neighbours()
+
+    def _start_neighbours(self):
+        file = self.folder / "ballast"
+        file.write_bytes(self.draw.randbytes(1 << 20))
+        self.lab.operate("image", "import", file.name, file)
+        words = [sys.executable, "-B", Path(__file__).with_name("neighbour.py"), file.name, file, *self.lab.sockets.values()]
+        self._neighbours = [subprocess.Popen(["setpriv", "--pdeathsig=KILL", *words], stderr=subprocess.PIPE, text=True) for _ in range(6)]
 
     def begin(self, coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
@@ -575,11 +585,17 @@ class Rig:
 
     def count_metrics(self):
         """Of the daemons that have lived until now, so these figures are too low."""
-        for figure, name in [("takeovers", "takeovers"), ("rescues", "rescues"), ("blocks logged", "logged_blocks")]:
+        for figure, name in [("takeovers", "takeovers"), ("rescues", "rescues"), ("blocks logged", "logged_blocks"), ("bytes prewarmed", "prewarmed_bytes")]:
             self.figure(figure, int(sum(self.metric(host, f"blockpool_{name}_total") for host in self.lab.should_run)))
 
     def close(self):
         self._is_over = True
+        for neighbour in self._neighbours:
+            is_content = neighbour.poll() is None
+            neighbour.kill()
+            self.observe([P.OWN_CONTENT, P.NO_ERRORS], is_content, f"a neighbour ended: {neighbour.communicate()[1]}")
+        for kind in list(self._workers.values()):
+            self.figure(f"workers seen for {kind}")
         for host, peak in list(self._peaks.items()):
             self.record.add("memory", host=host[0], peak_mib=peak, limit_mib=self._memory_mib)
         for log in sorted((self.lab.folder / "logs").glob("host-*.log")):
@@ -596,6 +612,10 @@ class Rig:
                 should_run, pid = host in self.lab.should_run, self.lab.pid(host)
                 with contextlib.suppress(OSError, TypeError):
                     self._peaks[host, pid] = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) >> 10
+                with contextlib.suppress(OSError):
+                    for path in Path(f"/proc/{pid}/task").glob("*/comm") if self.is_busy else []:
+                        if (name := path.read_text().strip()) in ("clients", "links"):
+                            self._workers[path] = name
                 if not pid and should_run and host in self.lab.should_run:
                     self.lab.should_run.discard(host)
                     last_line = (self.lab.folder / "logs" / f"{host}.log").read_text(errors="replace").strip().rpartition("\n")[2]
