@@ -603,6 +603,86 @@ def snapshots(rig):
     rig.finish()
 
 
+@episode(ANY)
+def snapshot_readers(rig):
+    """A snapshot's name is given again and again under its readers, while the disk is overwritten and its holders crash. Another outlasts that, and etcd."""
+    lab, shape = rig.lab, Shape.whole(8)
+    rig.up(memory_mib=32)
+    rig.disk("vm", shape, layout="layered", kind="heavy", pause=0.01)
+    rig.boot()
+    readers, host = [], lab.hosts[-1]
+
+    def take(name):
+        return _capture(rig, P.OWN_SNAPSHOT, "vm", f"vm/{name}", lambda: None, "disk", "snapshot", "vm", name)
+
+    async def read_all(connection):
+        answers = await asyncio.gather(*(connection.ask(wire.READ, offset, 16 * BLOCK) for offset in range(0, shape.size, 16 * BLOCK)))
+        return [answer[1] if answer and not answer[0] else None for answer in answers]
+
+    kept = take("kept")
+    for _ in range(5):
+        content = encode("vm", 0, [value for value, count in take("again") for _ in range(count)])
+        pinned = re.search(r"again@\w+", lab.attempt("disk", "snapshots", "vm", "--json")[1])[0]
+        rig.observe([P.SNAPSHOT_READER], rig.ask("vm/again", host, [(wire.WRITE, 0, BLOCK, bytes(BLOCK))]) is None, "a snapshot took a write")
+        for old, _, wanted in readers:
+            rig.observe([P.SNAPSHOT_READER], rig.ask(f"vm/{old}", host, [(wire.READ, 0, MIB)]) in (None, [wanted[:MIB]]), f"{old} means another snapshot")
+        readers.append((pinned, rig.call(wire.Connection.open(lab.sockets[host], "vm/again")), content))
+        for name, connection, wanted in readers:
+            for number, part in enumerate(rig.call(asyncio.wait_for(read_all(connection), 120))):
+                is_right = name != pinned if part is None else wanted.startswith(part, number * 16 * BLOCK)
+                rig.observe([P.SNAPSHOT_READER], is_right, f"part {number} of {name} {'failed' if part is None else 'is wrong'}")
+        rig.must_run([P.OWN_SNAPSHOT], "disk", "delete-snapshot", "vm", "again")
+        victims = [holder for holder in rig.holders("vm") if holder != host][: rig.replicas]
+        _crash(rig, victims)
+        lab.start(*victims)
+        rig.settle()
+        time.sleep(2)
+
+    def check_the_kept_one():
+        rig.observe([P.OWN_SNAPSHOT], _must_have_content(rig, P.OWN_SNAPSHOT, "vm", "vm/kept") == kept, "vm/kept has changed")
+        rig.must_run([P.OWN_SNAPSHOT], "disk", "delete-snapshot", "vm", "kept")
+
+    _recover(rig, P.ETCD_ALONE, _lose_etcd(rig, P.ETCD_ALONE), then=check_the_kept_one)
+
+
+@episode(FILES)
+def own_boots(rig):
+    """Each morning, cold hosts serve the same scattered blocks of a disk, some of which were rewritten. Its pack is cut short by crashes, and damaged."""
+    lab, draw, shape = rig.lab, rig.draw, Shape(32 * MIB, list(range(0, 32 * 256, 256)), 256)
+    rig.up(memory_mib=64)
+    for disk in ["one", "two"]:
+        rig.disk(disk, shape)
+        rig.flood(disk, lab.hosts[0], [(wire.WRITE, mib * MIB, MIB) for mib in range(32)])
+    blocks = draw.sample(range(32 * 256), 300)
+    rig.put_on_trial(P.COLD)
+    for fault in ["none", *draw.sample(["none", "crash", "crash", "damage"], 4), "none"]:
+        rig.must_drain([P.DRAINED])
+        rig.insist([P.CLEAN], "clean disks", lambda: not rig.drain() or [row for row in lab.listing().values() if row["state"] != "clean"])
+        lab.power_off(*lab.hosts)
+        rig.crash_array()
+        for pack in [path for disk in rig.disks for path in rig.files(disk) if path.suffix == ".pack"]:
+            rig.figure("packs found")
+            with open(pack, "r+b") as file:
+                for _ in range(5 * (fault == "damage")):
+                    os.pwrite(file.fileno(), draw.randbytes(8), draw.randrange(pack.stat().st_size))
+        lab.start(*lab.hosts)
+        for disk in rig.disks:
+            host = draw.choice(lab.hosts)
+            with rig.client(disk, host) as client:
+                rig.observe([P.NO_ERRORS, P.COLD], all(client.read(block) for block in blocks), f"{disk} didn't boot")
+                for block in draw.sample(blocks, draw.choice([5, 60])):
+                    client.must_write([P.NO_ERRORS], block)
+            time.sleep(draw.uniform(0, 0.05) if fault == "crash" else 1)
+            rig.detach(disk)
+            if fault == "crash":
+                lab.power_off(host)
+                lab.start(host)
+                rig.settle()
+        time.sleep(1)
+    rig.boot(1)
+    rig.finish()
+
+
 def _snapshot(rig):
     if rig.lab.backend == "stand-in":
         return
@@ -1568,7 +1648,7 @@ def _before_etcd_is_lost(rig, **lab):
     return rig.holders("blank")
 
 
-def _recover(rig, promise, since, dead=(), may_be_gone=(), leaving=(), rebooted=()):
+def _recover(rig, promise, since, dead=(), may_be_gone=(), leaving=(), rebooted=(), then=lambda: None):
     """Follows docs/recovery.md. With at most N crashes no write may be missing afterwards, whatever the commands say."""
     lab = rig.lab
     running, lab.should_run = lab.should_run | set(leaving), set()
@@ -1592,6 +1672,7 @@ def _recover(rig, promise, since, dead=(), may_be_gone=(), leaving=(), rebooted=
     if not is_within_n and is_confirmed:  # Only the operator's reopen may give writes up.
         _probe(rig, P.RECOVER, rig.disks)
     rig.reopen(rig.disks, since, lossless=[promise, *[P.RECOVER] * is_confirmed] * is_within_n)
+    then()
     rig.put_on_trial()
     rig.set_habits(patience=5, moves=0.15)
     rig.start_guests()
