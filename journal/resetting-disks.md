@@ -26,6 +26,11 @@ A hold can't simply be dropped when the folder doesn't use the image, since its 
 Manifests don't follow. They are never rewritten, so a weekly rollout to 4,000 disks would add 400,000 files a year to one folder, and each lookup walks a disk's whole chain.
 `recover` reads each folder instead. If it can't, that disk holds every image until it has been looked at. A rollout that still waits for a shutdown is lost with etcd, and must be repeated.
 
+That reading costs about 4 KiB more for each disk, except for one that has never been written.
+
+A test from outside then found two places that trusted a record which was behind its folder. A repeated `--clones-of` wiped a disk that the killed first run had already moved on, so each disk is now judged by its folder.
+And an etcd that had gone back let the new image be deleted, so `image delete` now looks at every layered disk after all, passing over those that wait.
+
 ## Running VMs in a rollout
 
 Taking the disk would crash a user's session. Putting the reset off for any disk would, days later, discard work that nobody had agreed to lose. So it is put off only for disks with auto-reset, which lose that work anyway. Others are refused.

@@ -79,10 +79,14 @@ impl Operator {
             let disks = self.etcd.disks().await?.into_iter();
             anyhow::Ok(disks.filter(|disk| disk.images().any(|held| held == image.id)))
         };
-        let update = async |disk: DiskRecord| _ = timeout(LOOK_WITHIN, self.update_record(&disk, None)).await;
-        let updates = Vec::from_iter(holders().await?.filter(|disk| !disk.holds.is_empty()).map(update));
-        stream::iter(updates).buffer_unordered(LOOKS_AT_ONCE).collect::<()>().await;
+        self.try_to_update_records(holders().await?.filter(|disk| !disk.holds.is_empty())).await;
         Ok(holders().await?.map(|disk| disk.name).collect())
+    }
+
+    /// It passes over the disks that wait.
+    pub(super) async fn try_to_update_records(&self, disks: impl Iterator<Item = DiskRecord>) {
+        let update = async |disk: DiskRecord| _ = timeout(LOOK_WITHIN, self.update_record(&disk, None)).await;
+        stream::iter(Vec::from_iter(disks.map(update))).buffer_unordered(LOOKS_AT_ONCE).collect::<()>().await;
     }
 }
 
@@ -94,11 +98,9 @@ fn may_yet_be_reset(head: &Head, seen: u32, finished: Option<Epoch>) -> bool {
 
 /// The record of a folder with this description.
 pub(super) fn follow_folder(record: DiskRecord, description: &Description) -> DiskRecord {
-    // The image may have been indexed after the disk was cloned.
-    let origin = description.origin.clone().map(|origin| {
-        let known = record.origin.as_ref().filter(|known| known.id == origin.id);
-        Image { index: origin.index.or(known.and_then(|known| known.index)), ..origin }
-    });
+    // The image may have been indexed after the disk was cloned, or have lost its index.
+    let known = |origin: &Image| record.origin.clone().filter(|known| known.id == origin.id);
+    let origin = description.origin.as_ref().map(|origin| known(origin).unwrap_or_else(|| origin.clone()));
     let is_origin = |image| origin.as_ref().is_some_and(|origin| origin.id == image);
     let mut holds = Vec::from_iter(record.holds.iter().copied().filter(|hold| matches!(hold, Hold::Reset { .. })));
     let needed = BTreeSet::from_iter(description.images().map(|image| image.id));

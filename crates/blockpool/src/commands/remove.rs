@@ -46,6 +46,8 @@ impl Operator {
             self.ensure_in_sight(&found.name).await?;
         }
         self.ensure_unneeded(image, overlays).await?;
+        // An etcd that has gone back may have missed a reset to this image.
+        self.try_to_update_records(self.etcd.disks().await?.into_iter().filter(|disk| disk.home.is_none())).await;
         let Some(claimed) = self.etcd.claim_image(found, fate).await? else { return Ok(false) };
         if let Err(needed) = self.ensure_unneeded(image, overlays).await {
             self.etcd.publish_image(&claimed, image.clone()).await?;

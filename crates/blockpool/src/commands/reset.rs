@@ -5,7 +5,7 @@ use super::attach::IfAttached;
 use super::records::Reading;
 use super::{Operator, first_failure, notice};
 use anyhow::{Result, bail, ensure};
-use blockpool_block::{Attachments, DiskRecord, Hold, Image, Token};
+use blockpool_block::{Attachments, DiskRecord, Hold, Image, ImageId, Token};
 use blockpool_disk::Head;
 use blockpool_store::Change;
 use futures::{StreamExt, stream};
@@ -15,7 +15,7 @@ pub(super) const DISKS_AT_ONCE: usize = 64;
 
 pub enum Selection {
     Named(Vec<String>),
-    /// The layered disks that rest on this image, or will after their next reset.
+    /// The layered disks that rest on this image, or will once their VMs have shut down.
     ClonesOf(String),
 }
 
@@ -33,14 +33,14 @@ impl Operator {
     ///
     /// A disk is never taken from a running VM. If it has auto-reset, it gets the image once that VM has shut down.
     pub async fn reset_disks(&self, selection: &Selection, to: Option<&str>, if_attached: IfAttached) -> Result<()> {
-        let disks = self.selected(selection).await?;
+        let (disks, parent) = self.selected(selection).await?;
         let image = if let Some(name) = to { Some(self.image_to_clone(name).await?) } else { None };
         if let Some(image) = &image {
             self.prepare_for_clones(image).await;
         }
         let reset = async |disk: &DiskRecord| {
             let first = FirstLook::default();
-            let judge = async |head: &Head, _: &DiskRecord| match self
+            let judge = async |head: &Head| match self
                 .ensure_unused(disk, head, if_attached)
                 .await
                 .and(first.ensure_no_writer_since(disk, head))
@@ -49,7 +49,14 @@ impl Operator {
                 Err(_) if head.switches.auto_reset && image.is_some() => Ok(Reset::Later),
                 Err(in_use) => Err(in_use),
             };
-            self.reset(disk, image.as_ref(), judge).await
+            // The record that selected the disk may have been behind its folder.
+            let judge_if_selected = async |head: &Head, record: &DiskRecord| {
+                let next = record.next_origin.as_ref().filter(|_| head.switches.auto_reset);
+                let is_selected =
+                    parent.is_none_or(|parent| record.origin.iter().chain(next).any(|it| it.id == parent));
+                if is_selected { judge(head).await } else { Ok(Reset::Never) }
+            };
+            self.reset(disk, image.as_ref(), judge_if_selected).await
         };
         let bar = self.disk_bar("resetting", disks.len());
         let resets = stream::iter(Vec::from_iter(disks.iter().map(reset))).buffer_unordered(DISKS_AT_ONCE);
@@ -109,15 +116,16 @@ impl Operator {
         Ok(self.reset(&disk, None, judge).await? == Reset::Now)
     }
 
-    async fn selected(&self, selection: &Selection) -> Result<Vec<DiskRecord>> {
+    /// The disks that may be meant, and the image that they must be clones of.
+    async fn selected(&self, selection: &Selection) -> Result<(Vec<DiskRecord>, Option<ImageId>)> {
         let image = match selection {
             Selection::Named(names) if names.is_empty() => bail!("name the disks to reset"),
-            Selection::Named(names) => return self.disks_named(names).await,
+            Selection::Named(names) => return Ok((self.disks_named(names).await?, None)),
             Selection::ClonesOf(image) => self.image(image).await?,
         };
         let mut disks = self.etcd.disks().await?;
-        disks.retain(|it| it.home.is_none() && it.origin.iter().chain(&it.next_origin).any(|it| it.id == image.id));
-        Ok(disks)
+        disks.retain(|it| it.home.is_none() && it.images().any(|held| held == image.id));
+        Ok((disks, Some(image.id)))
     }
 
     /// The host acts only on the attachments that `judge` has seen.
@@ -133,6 +141,7 @@ impl Operator {
             let Reading { stored, mut record, .. } = self.read_disk(disk, None).await?;
             let verdict = judge(&head, &record).await?;
             if verdict == Reset::Never {
+                self.write_record(&stored, record, None).await?;
                 return Ok(verdict);
             }
             let image = ensure_can_be_reset(&record, to)?.clone();

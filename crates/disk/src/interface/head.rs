@@ -64,6 +64,8 @@ pub struct Switches {
     pub write_through: bool,
     /// Whoever manages the disk's VM resets the disk once that has shut down. Hosts only keep this mark. It is off because
     /// it discards what the guest has written. Turn it on for a desktop that keeps nothing (journal/resetting-disks.md).
+    // Version 0.2.0 stored only the other two.
+    #[serde(default)]
     pub auto_reset: bool,
 }
 

@@ -172,25 +172,50 @@ fn a_recovery_finds_the_new_image_and_the_mark() {
     assert_reads(&cluster, "open", &new);
 }
 
-#[test]
-fn both_images_are_held_while_an_interrupted_reset_may_still_land() {
-    if !Ability::Fuse.is_here_or_skip() {
-        return;
-    }
-    let (cluster, _, new) = with_images_on(Backend::Mount);
+/// Kills a rollout from `old` to `new`, whose reset of `vm` lands only after `meanwhile`.
+fn interrupt_rollout(meanwhile: impl Fn(&Cluster)) -> Option<Cluster> {
+    let (cluster, _, new) = Ability::Fuse.is_here_or_skip().then(|| with_images_on(Backend::Mount))?;
     cluster.ok("disk clone vm --from old");
     let at_first = cluster.disk("vm")["epoch"].clone();
     cluster.break_mount(MountFault::Full, cluster.segments_of("vm")).unwrap();
-    let reset = cluster.command(&["disk", "reset", "vm", "--to", "new"]).start();
+    let reset = cluster.command(&["disk", "reset", "--clones-of", "old", "--to", "new"]).start();
     wait_until("a host has begun the reset", || cluster.disk("vm")["epoch"] != at_first);
     reset.signal(rustix::process::Signal::STOP);
-    assert!(cluster.fails("image delete new").contains("unfinished reset of vm"));
-    assert!(cluster.fails("image delete old").contains("1 clones"));
-
+    meanwhile(&cluster);
     cluster.heal_mounts(None).unwrap();
     wait_until("the reset has landed", || cluster.connect(0, "vm").read(0, 4096) == new[..4096]);
-    drop(reset);
+    Some(cluster)
+}
+
+#[test]
+fn both_images_are_held_while_an_interrupted_reset_may_still_land() {
+    let Some(cluster) = interrupt_rollout(|cluster| {
+        assert!(cluster.fails("image delete new").contains("unfinished reset of vm"));
+        assert!(cluster.fails("image delete old").contains("1 clones"));
+    }) else {
+        return;
+    };
     cluster.ok("image delete old");
+    assert!(cluster.fails("image delete new").contains("1 clones"));
+}
+
+#[test]
+fn a_repeated_rollout_spares_a_disk_that_the_first_has_reset() {
+    let Some(cluster) = interrupt_rollout(|_| {}) else { return };
+    cluster.write(0, "vm", 0, &[1; 4096]);
+    cluster.ok("disk reset --clones-of old --to new");
+    assert_eq!(cluster.connect(1, "vm").read(0, 4096), [1; 4096]);
+    assert_eq!(cluster.disk("vm")["image"], "new");
+}
+
+#[test]
+fn an_image_is_not_deleted_although_etcd_has_missed_a_reset_to_it() {
+    let (cluster, _, new) = with_images();
+    cluster.ok("disk clone vm --from old");
+    let record = cluster.etcdctl().args(["get", "--print-value-only", "/blockpool/names/vm"]).succeeds();
+    cluster.ok("disk reset vm --to new");
+    cluster.etcdctl().args(["put", "/blockpool/names/vm", record.trim()]).succeeds();
+    cluster.etcdctl().args(["del", "--prefix", "/blockpool/clones/"]).succeeds();
     assert!(cluster.fails("image delete new").contains("1 clones"));
     assert_reads(&cluster, "vm", &new);
 }

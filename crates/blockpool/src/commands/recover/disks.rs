@@ -67,6 +67,10 @@ impl Disks {
         self.for_etcd().filter(|disk| disk.state != State::HalfRemoved).count()
     }
 
+    pub fn has_auto_reset(&self) -> bool {
+        self.0.iter().flat_map(|disk| &disk.head).any(|head| head.switches.auto_reset)
+    }
+
     pub fn has_orphans(&self) -> bool {
         self.0.iter().any(|disk| disk.state == State::Orphaned)
     }
@@ -120,6 +124,8 @@ async fn look(array: &Array, record: DiskRecord, roll: &Roll, folder_is_current:
     // A manifest doesn't follow resets, reverts and growths (D15).
     let described = match &head {
         Ok(Head { tenure: Tenure::Deleted, .. }) | Err(Trouble::NoFolder) => Some(record.clone()),
+        // Nothing has been written since the disk was made.
+        Ok(Head { tenure: Tenure::Closed, base, .. }) if base.epoch().number == 1 => Some(record.clone()),
         Ok(head) => {
             let view = timeout(OPEN_WITHIN, open_at_end(array, record.id, head)).await.ok().and_then(Result::ok);
             view.map(|view| follow_folder(record.clone(), view.description()))
