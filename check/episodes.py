@@ -3306,7 +3306,7 @@ def _whole(rig, promises, disk, offset, length):
     return got[0]
 
 
-def _overwrite(rig, promises, disk, offset, data):
+def _write_through_a_host(rig, promises, disk, offset, data):
     host = rig.draw.choice(rig.lab.hosts)
     with rig.attached(disk, host) as export:
         rig.insist(promises, "a write", lambda: rig.ask(export, host, [(wire.WRITE, offset, len(data), data)]) is None and disk)
@@ -3346,7 +3346,7 @@ def racing_resets(rig):
     rig.must_run([P.RECOVERS], "disk", "clone", name, "--from", old)
     for _ in range(6):
         new, written = new_image(), draw.randbytes(MIB // 2)
-        _overwrite(rig, [P.RESET], name, 0, written)
+        _write_through_a_host(rig, [P.RESET], name, 0, written)
         deletes = [["image", "delete", image] for image in [old, new] if image != "v0"]
         _contest(rig, [["disk", "reset", name, "--to", new], ["disk", "reset", name], *deletes], sweep)
         states = [written + images[old][MIB // 2 :], images[old], images[new], images["v0"]]
@@ -3376,7 +3376,7 @@ def growth(rig):
             rig.must_run([P.GROWTH, P.INTERRUPTED], "disk", "resize", disk, "--size", str(old + MIB))
             rig.stop_guests([disk])
             ends[disk] = rig.draw.randbytes(MIB // 4)
-            _overwrite(rig, [P.GROWTH], disk, old + MIB - len(ends[disk]), ends[disk])
+            _write_through_a_host(rig, [P.GROWTH], disk, old + MIB - len(ends[disk]), ends[disk])
             rig.start_guests([disk])
             rig.must_drain([P.GROWTH], [disk])
 
