@@ -82,3 +82,11 @@ Taking it to need nothing would turn a header that is missing for a while into a
 
 `disk check` read each snapshot in full: 85,000 ops for 256 snapshots of 16 MiB. It now leaves out the blocks that a snapshot shares with a sound later one, which leaves 18,000. Both took a minute, since snapshots are checked in turn.
 It also checks the images that only snapshots rest on.
+
+## What an outside test found
+
+| Bug | Fix | Other options |
+|---|---|---|
+| `image delete` missed a qcow2 overlay that only a snapshot held | It reads each snapshot's first block too, also of disks that etcd doesn't know | |
+| A revert discarded a sound disk for a snapshot whose segment was lost | The command first reads all of the snapshot's own blocks. That adds an op for each 64 KiB of them to the figure above | Looking only at the files' lengths is quick, and passes rot. Keeping the discarded state as a snapshot costs space that nobody frees |
+| The guide named backups by weekday, so the eighth replaced the full one under all the others | It uses dates, and never replaces a file | |

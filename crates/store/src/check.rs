@@ -83,6 +83,13 @@ pub async fn check(io: &impl Io, view: &View) -> Result<Report> {
     files.list().await.map(|_| report)
 }
 
+/// Like [`check`], for the view alone. Gives the number of its blocks that can't be read.
+pub async fn count_unreadable(io: &impl Io, view: &View) -> Result<u64> {
+    let files = view.files(io, Purpose::Upkeep);
+    let report = check_one(files, view, None).await;
+    files.list().await.map(|_| report.unreadable_blocks)
+}
+
 /// Whether the last checkpoint's files have their lengths, and the blocks of the batches since can be read. Unlike
 /// [`check`], this is quick however large the disk.
 pub async fn is_tail_sound(io: &impl Io, view: &View) -> bool {

@@ -5,7 +5,7 @@ use super::asking::choose_host;
 use anyhow::{Context, Result, bail};
 use blockpool_block::{Attachments, DiskRecord, FolderOp, FolderReply, HostId, Room, Token};
 use blockpool_cluster::etcd::{Name, Named};
-use blockpool_disk::{Command, Outcome, Tenure};
+use blockpool_disk::{Head, Tenure};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -60,16 +60,14 @@ impl Operator {
     /// Its first block.
     pub(crate) async fn header_of(&self, disk: &str) -> Result<Vec<u8>> {
         let record = self.disk(disk).await?;
-        self.first_block(&record).await.with_context(|| format!("can't read the header of disk {disk}"))
+        let read = async { self.first_block(&record, &self.look_up(&record).await?.0).await };
+        read.await.with_context(|| format!("can't read the header of disk {disk}"))
     }
 
     /// As a reader would get it, which needs no drain and so no room on the array.
-    pub(super) async fn first_block(&self, disk: &DiskRecord) -> Result<Vec<u8>> {
-        // This waits out a failover, and fails with the reason if the disk can't be read.
-        let head =
-            if let Outcome::Found(head, _) = self.command(disk, Command::LookUp).await?? { Some(head) } else { None };
+    pub(super) async fn first_block(&self, disk: &DiskRecord, head: &Head) -> Result<Vec<u8>> {
         let members = self.contacts.members().await?;
-        let host = choose_host(disk.id, head.as_ref(), &members, 0).context("no host is running")?;
+        let host = choose_host(disk.id, Some(head), &members, 0).context("no host is running")?;
         let read = async {
             let client = self.contacts.client(host.address).await.map_err(anyhow::Error::msg)?;
             client.first_block(disk.id).await?.context("its first block is unreadable")

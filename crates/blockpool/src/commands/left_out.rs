@@ -4,14 +4,14 @@
 //! can be brought back, so no command may take from under it what it rests on (R33).
 
 use super::Operator;
-use super::folders::{Storage, open_at_end, open_closed};
+use super::folders::{open_at_end, open_closed, own_first_block};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::manifests::{self, Manifest, ManifestName, Newest, Unreadable};
 use blockpool_array::{DISKS_FOLDER, identity_link};
 use blockpool_block::{BLOCK_BYTES, DiskId, Folder, FolderOp, FolderReply, Image, Volume, VolumeId};
 use blockpool_disk::{Head, Tenure};
 use blockpool_pool::index;
-use blockpool_store::{Description, Purpose};
+use blockpool_store::Description;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::fs::File;
@@ -43,7 +43,7 @@ impl LeftOut {
         self.manifest.as_ref().map(|newest| &newest.content)
     }
 
-    fn disk(&self) -> DiskId {
+    pub fn disk(&self) -> DiskId {
         DiskId(self.identity.0)
     }
 }
@@ -153,7 +153,7 @@ impl Operator {
     }
 
     /// As its folder alone gives it (S10). None if it has no folder.
-    async fn description_of(&self, left_out: &LeftOut) -> Result<Option<Description>> {
+    pub(super) async fn description_of(&self, left_out: &LeftOut) -> Result<Option<Description>> {
         let Some(head) = &left_out.head else { return Ok(None) };
         Ok(Some(open_at_end(&self.array, left_out.disk(), head).await?.description().clone()))
     }
@@ -189,11 +189,7 @@ impl Operator {
                 head.tenure == Tenure::Closed,
                 "this cluster doesn't know that disk, and hosts may hold writes to it"
             );
-            let (storage, view) = (Storage::of(&self.array), open_closed(&self.array, left_out.disk(), head).await?);
-            let extents = view.locate(&storage, 0..1, Purpose::Upkeep).await;
-            ensure!(extents.iter().all(|it| it.content != blockpool_store::Content::Unreadable), "its map is damaged");
-            let block = view.read(&storage, &extents, Purpose::Upkeep).await.pop().map(|(_, block)| block);
-            return Ok(block.transpose()?.map(|block| block.to_vec()).unwrap_or_default());
+            return own_first_block(&self.array, &open_closed(&self.array, left_out.disk(), head).await?).await;
         }
         if let Some(Ok(manifest)) = left_out.content() {
             return self.first_block_of_volume(manifest.volume().context("its folder is lost")?).await;

@@ -2,8 +2,10 @@
 //!
 //! Hosts are given a snapshot's pinned name. So a change that is late, or is sent again, touches no other of that name.
 
+use super::alter::FirstLook;
+use super::folders::{Storage, open_snapshot};
 use super::{IfAttached, Operator};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::DiskRecord;
 use blockpool_store::{Change, Snapshot};
 use serde::Serialize;
@@ -62,8 +64,31 @@ impl Operator {
     pub async fn revert_disk(&self, disk: &str, name: &str, if_attached: IfAttached) -> Result<()> {
         let record = self.disk(disk).await?;
         let unknown = || format!("disk {disk} has no snapshot {name:?}; see `blockpool disk snapshots {disk}`");
-        let name = self.find_snapshot(&record, name).await?.with_context(unknown)?;
-        self.alter_and_drain(&record, Change::Revert { name }, if_attached).await
+        let (head, description) = self.look_up(&record).await?;
+        let (snapshot, first) = (description.snapshot(name).with_context(unknown)?, FirstLook::default());
+        self.ensure_unused(&record, &head, if_attached).await.and(first.ensure_no_writer_since(&record, &head))?;
+        self.ensure_sound(&record, snapshot).await.with_context(|| format!("disk {disk} is left as it is"))?;
+        first.ensure_no_writer_since(&record, &self.head(&record).await?)?;
+        self.alter_and_drain(&record, Change::Revert { name: snapshot.pinned_name() }, if_attached).await
+    }
+
+    /// A revert discards the disk, so all that the snapshot has written is read first.
+    async fn ensure_sound(&self, disk: &DiskRecord, snapshot: &Snapshot) -> Result<()> {
+        let name = &snapshot.name;
+        if let Some(image) = &snapshot.origin
+            && let Some(mishap) = self.array.mishap(&image.volume).await?
+        {
+            bail!("the snapshot {name:?} needs the image {}: {mishap}", image.volume);
+        }
+        let view = open_snapshot(&self.array, disk.id, snapshot).await;
+        let view = view.with_context(|| format!("the snapshot {name:?} can't be opened"))?;
+        let unreadable = blockpool_store::count_unreadable(&Storage::of(&self.array), &view).await?;
+        ensure!(
+            unreadable == 0,
+            "{unreadable} blocks of the snapshot {name:?} are damaged; `blockpool disk restore` with --snapshot and \
+             --skip-bad-blocks makes a new disk of the rest"
+        );
+        Ok(())
     }
 
     /// Gives its pinned name.

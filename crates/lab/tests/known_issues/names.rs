@@ -43,6 +43,9 @@ scripts! {
     import_takes_incomplete_copy, [], Fixed;
     import_misses_other_path, [LoopDevices], Fixed;
     image_delete_misses_new_overlay, [], Fixed;
+    image_delete_misses_overlay_in_snapshot, [], Fixed;
+    revert_to_snapshot_without_its_files, [], Fixed;
+    eighth_backup_destroys_the_chain, [], Fixed;
     restarted_vm_gets_old_record, [], Fixed;
     paused_host_keeps_old_record, [], Fixed;
     repair_blesses_changed_image, [], Fixed;

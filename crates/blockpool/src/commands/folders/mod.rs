@@ -8,8 +8,8 @@ mod storage;
 pub(super) use image::CheckedImage;
 pub(super) use making::{NewFolder, make_folder};
 pub(super) use reading::{
-    Blocks, Pieces, Reader, compare_home, copy_to_volume, open_at_end, open_closed, page_cache, runs_of, store_blocks,
-    unreadable_in_image,
+    Blocks, Pieces, Reader, compare_home, copy_to_volume, open_at_end, open_closed, open_snapshot, own_first_block,
+    page_cache, runs_of, store_blocks, unreadable_in_image,
 };
 pub(super) use storage::{Backup, Storage};
 

@@ -42,6 +42,19 @@ pub async fn open_at_end(array: &Array, disk: DiskId, head: &Head) -> Result<Vie
     Ok(store::find_end(&Storage::of(array), &page_cache(), disk, head.epoch, head.base, None).await?.view)
 }
 
+pub async fn open_snapshot(array: &Array, disk: DiskId, snapshot: &store::Snapshot) -> Result<View> {
+    Ok(View::open(&Storage::of(array), &page_cache(), disk, snapshot.position).await?)
+}
+
+/// Empty unless the disk has written data there.
+pub async fn own_first_block(array: &Array, view: &View) -> Result<Vec<u8>> {
+    let storage = Storage::of(array);
+    let extents = view.locate(&storage, 0..1, Purpose::Upkeep).await;
+    ensure!(extents.iter().all(|it| it.content != Content::Unreadable), "its map is damaged");
+    let block = view.read(&storage, &extents, Purpose::Upkeep).await.pop().map(|(_, block)| block);
+    Ok(block.transpose()?.map(|block| block.to_vec()).unwrap_or_default())
+}
+
 /// Fails unless a plain disk's home volume holds all of the disk (D13).
 pub async fn compare_home(array: &Array, view: &View) -> Result<()> {
     let Some(home) = view.description().home.as_ref().filter(|_| view.is_written_back()) else {

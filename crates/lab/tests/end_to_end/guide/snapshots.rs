@@ -33,15 +33,15 @@ pub fn a_running_vm_is_snapshotted_backed_up_and_restored(guide: &Procedure) {
 
     capture(&vm1, "image create", "vm4");
 
-    let monday = capture(&vm1, "snapshot vm1 monday", "vm1/monday");
-    let tuesday = capture(&vm1, "qemu:dirty-bitmap", "vm1/tuesday");
+    let monday = capture(&vm1, "snapshot vm1 2027-03-01", "vm1/2027-03-01");
+    let tuesday = capture(&vm1, "qemu:dirty-bitmap", "vm1/2027-03-02");
     let changed = monday.chunks(4096).zip(tuesday.chunks(4096)).filter(|(old, new)| old != new).count();
     let map: Vec<serde_json::Value> =
-        serde_json::from_str(&site.sh(ANY, "qemu-img map --output=json tuesday.qcow2")).unwrap();
+        serde_json::from_str(&site.sh(ANY, "qemu-img map --output=json 2027-03-02.qcow2")).unwrap();
     let copied: u64 = map.iter().filter(|run| run["depth"] == 0).map(|run| run["length"].as_u64().unwrap()).sum();
     assert_eq!(copied, 4096 * changed as u64, "the incremental backup has just the blocks that changed");
 
-    site.sh(ANY, "blockpool disk delete-snapshot vm1 tuesday");
+    site.sh(ANY, "blockpool disk delete-snapshot vm1 2027-03-02");
     site.run(guide.next("vm1-restored"));
     site.assert_holds("hv3", "vm1-restored", &tuesday);
     assert_nothing_lost(&site, "array", [vm1, vm2, vm3]);
