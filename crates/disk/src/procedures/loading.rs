@@ -82,7 +82,9 @@ impl<'a> Loading<'a> {
         }
         boots::load_from_pack(self.disk, self.lacking.iter().filter_map(|it| it.content.fingerprint())).await;
         self.take_from_memory();
-        self.take_from_array(reason).await;
+        if reason == Reason::GuestWaits || self.disk.loads.borrow().has_room_for_guesses() {
+            self.take_from_array(reason).await;
+        }
         self.loaded
     }
 
@@ -134,7 +136,7 @@ impl<'a> Loading<'a> {
 
     /// What other reads have sent for is left to them, unless they end without it.
     async fn take_from_array(&mut self, reason: Reason) {
-        let (mut own, mut awaited) = (Vec::new(), Vec::new());
+        let (mut own, mut awaited) = (Vec::with_capacity(self.lacking.len()), Vec::new());
         for extent in std::mem::take(&mut self.lacking) {
             match self.disk.loads.borrow().of(self.stay, extent.range.start) {
                 Some(load) => awaited.push((extent, load.clone())),
@@ -183,7 +185,7 @@ impl<'a> Loading<'a> {
 
     /// Those after the wanted blocks have the first claim to the room, since guests mostly go forward.
     fn riders(&self, wanted: &[Extent]) -> Vec<Extent> {
-        if self.forecast(Forecast::wants_riders) != Some(true) {
+        if !self.disk.loads.borrow().has_room_for_guesses() || self.forecast(Forecast::wants_riders) != Some(true) {
             return Vec::new();
         }
         let (start, end) = (wanted[0].range.start, wanted[wanted.len() - 1].range.end);

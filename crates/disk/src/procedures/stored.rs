@@ -8,7 +8,7 @@ use crate::state::adopted::Stay;
 use crate::state::disk::Disk;
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fill, Image, Survey};
 use blockpool_store::{Content, Extent, Purpose, View};
-use futures::future::{join, join_all};
+use futures::future::{OptionFuture, join, join_all};
 
 /// A read that is being put together.
 pub(crate) struct Gathering {
@@ -83,13 +83,18 @@ impl Gathering {
         let stay = disk.state().stay;
         let needed = self.fill_from_memory(disk, stay, view, extents).into_iter();
         let (unwritten, own): (Vec<_>, Vec<_>) = needed.partition(|extent| extent.content == Content::Unwritten);
-        let own = Loading::new(disk, view, own_blocks(own).filter(|it| self.lacks_any(&it.range)).collect());
+        let own = Vec::from_iter(own_blocks(own).filter(|it| self.lacks_any(&it.range)));
+        // A read that waits only for its image should not carry the room for this.
+        let own = OptionFuture::from(
+            (!own.is_empty()).then(|| Box::pin(Loading::new(disk, view, own).run(Reason::GuestWaits))),
+        );
         let images = view.description().origin.iter().flat_map(|image| unwritten.iter().map(move |it| (image, it)));
         let from_image = join_all(images.map(|(image, Extent { range, .. })| async move {
             let read = |tag| Output::ReadImage { tag, disk: disk.id(), image: image.clone(), range: range.clone() };
             range.clone().zip(disk.io.pool(read).await)
         }));
-        let (from_image, own) = join(from_image, own.run(Reason::GuestWaits)).await;
+        let (from_image, own) = join(from_image, own).await;
+        let own = own.unwrap_or_default();
         self.fill(from_image.into_iter().flatten());
         self.fill(own.blocks.into_iter().map(|(addr, block)| (addr, Some(block))));
         self.unchecked.extend(own.unchecked);
