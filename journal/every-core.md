@@ -106,3 +106,9 @@ The memory bound has not been measured on a large host that is full and has all 
 
 A reply to a folder's read used to count against the host's read buffers until the `Host` dropped it. A long read of upkeep once hung on its own parts. No other caller could
 deadlock, but the answer to another host's errand held its room for as long as it lay in a link's queue. The driver now copies each reply, so the `Host` holds no room at all.
+
+## A hang that the workers brought
+
+An outside test found it (`workers-strand-a-request`): of 400 readers, 50 never got an answer. A connection cut a piece to fit the budget, and then asked for it. If another thread had
+exhausted the budget in between, the piece was refused, and a connection that holds nothing is never woken. Such a connection now always gets its piece, which overdraws the budget by at most one piece for each thread.
+A lock around both steps would do too, but every request would take it.

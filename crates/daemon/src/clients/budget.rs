@@ -89,6 +89,17 @@ impl Budget {
         granted
     }
 
+    /// For what `first_piece` has cut. Another thread may have exhausted the budget since. An empty share gets the piece
+    /// all the same, because only the end of one of its own requests would make the connection ask again.
+    pub fn try_take_piece(&mut self, share: &mut Share, bytes: usize) -> bool {
+        if share.bytes > 0 {
+            return self.try_take(share, bytes);
+        }
+        share.bytes = bytes;
+        self.used_bytes.fetch_add(bytes, Relaxed);
+        true
+    }
+
     pub fn give_back(&mut self, share: &mut Share, bytes: usize) {
         share.bytes -= bytes;
         self.used_bytes.fetch_sub(bytes, Relaxed);
@@ -117,6 +128,17 @@ mod tests {
             while budget.try_take(&mut share, BLOCK_BYTES) {}
             assert!(share.bytes > 0 && budget.used_bytes() <= (10 << 20) + connections * BLOCK_BYTES);
         }
+    }
+
+    #[test]
+    fn a_connection_that_holds_nothing_gets_its_piece_although_another_thread_has_exhausted_the_budget() {
+        let (mut budget, mut share) = (Budget::new(4 << 20), Share::default());
+        let piece = budget.first_piece(0, 1 << 20) as usize;
+        while !budget.is_exhausted() {
+            assert!(budget.clone().try_take(&mut Share::default(), piece));
+        }
+        assert!(budget.try_take_piece(&mut share, piece));
+        assert!(!budget.try_take_piece(&mut share, BLOCK_BYTES));
     }
 
     #[test]

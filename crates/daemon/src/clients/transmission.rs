@@ -396,7 +396,7 @@ impl Transmission {
             Command::BlockStatus => {
                 // It counts as one piece of a read, for the pages of the map that it holds.
                 let charge = shared.reads.first_piece(0, PIECE_BYTES);
-                if !shared.reads.try_take(&mut self.reads, charge as usize) {
+                if !shared.reads.try_take_piece(&mut self.reads, charge as usize) {
                     return wait(Pause::NeedsRoom);
                 }
                 let piece = Piece { offset: 0, length: charge, ..self.open(request, arrived) };
@@ -426,7 +426,7 @@ impl Transmission {
     ) -> Result<Progress, ProtocolError> {
         while let Some((offset, left)) = read.unasked() {
             let piece = Piece { open, offset, length: shared.reads.first_piece(offset, left) };
-            if !shared.reads.try_take(&mut self.reads, piece.cost()) {
+            if !shared.reads.try_take_piece(&mut self.reads, piece.cost()) {
                 break;
             }
             read.note_asked(piece.length);
@@ -450,7 +450,7 @@ impl Transmission {
 
     fn continue_write(&mut self, rest: Piece, shared: &mut Shared) -> Progress {
         let (piece, later) = rest.split(shared.writes_of(self.access));
-        if !shared.writes_of(self.access).try_take(&mut self.writes, piece.cost()) {
+        if !shared.writes_of(self.access).try_take_piece(&mut self.writes, piece.cost()) {
             return Err((Step::Write(rest), Pause::NeedsRoom));
         }
         Ok(Step::Payload { piece, rest: later, data: Vec::new() })
