@@ -1,5 +1,7 @@
 //! Answers what only a disk's newest state can answer: as its owner, through its owner, or from a closed folder
 //! (S2, D8).
+//!
+//! Each waiting read has room for its largest branch, and thousands may wait. So the rare large branches are boxed.
 
 use super::array::{self, Array};
 use super::ask::ask_patiently;
@@ -28,13 +30,13 @@ pub(crate) async fn query(disk: &Disk, query: &Query) -> Option<(Head, Finding)>
                 None => None,
                 Some(head) => match head.tenure {
                     Tenure::Deleted => return Some(None),
-                    Tenure::Closed => while_closed(disk, head, query).await,
+                    Tenure::Closed => Box::pin(while_closed(disk, head, query)).await,
                     Tenure::Open { owner, .. } if owner == disk.io.me => Some(as_owner(disk, head.epoch, query).await),
                     Tenure::Open { owner, .. } => through_owner(disk, head, owner, query).await,
                 },
             };
             if found.is_none() {
-                look(disk).await.ok();
+                Box::pin(look(disk)).await.ok();
                 backoff.wait(&disk.io).await;
             }
             found.map(Some)
@@ -99,7 +101,7 @@ async fn while_closed(disk: &Disk, head: &Head, query: &Query) -> Option<Finding
         return Some(finding);
     }
     // Only a later owner deletes files or writes the home volume, so this also vouches for failures.
-    (look(disk).await.ok()? == *head).then_some(finding)
+    (Box::pin(look(disk)).await.ok()? == *head).then_some(finding)
 }
 
 pub(crate) async fn gather(disk: &Disk, view: &View, gathering: &mut Gathering) {
@@ -149,7 +151,7 @@ pub(crate) async fn confirm_ownership(disk: &Disk, epoch: Epoch) {
     let leased = disk.leased.until(|| disk.state().has_lease(disk, epoch).then_some(()));
     let found = async {
         let mut backoff = Backoff::default();
-        while !look(disk).await.is_ok_and(|head| head.epoch == epoch) {
+        while !Box::pin(look(disk)).await.is_ok_and(|head| head.epoch == epoch) {
             backoff.wait(&disk.io).await;
         }
     };
