@@ -8,6 +8,7 @@ Figures are single runs of [the model](storm-model.md). Waits are p99s in second
 | | Cold | After a night |
 |---|--:|--:|
 | 120 hosts, whose pool holds all images, with [leaders that get whole pages](convoys.md) | 12.5 before either change | 4.81 |
+| Their first 150 desktops with `--sample 4`, to be multiplied by 4 | 39.1 before either change | 15.8 |
 | `storm-small`, whose pool has room for a third | 11.2 | 6.65 |
 
 **The target was 0.15 of the cold wait, and this is 0.38.** Only 59 ops are left for misses. The rest is the chain: no trace says what comes next, so the leader makes a round trip
