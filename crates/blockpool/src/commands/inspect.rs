@@ -27,13 +27,6 @@ impl Operator {
         Ok(self.heads_of(record.id).await?.newest().is_some_and(|head| head.tenure != Tenure::Deleted))
     }
 
-    pub(crate) async fn ensure_no_writer(&self, disk: &str) -> Result<()> {
-        match self.host_with_client(&self.head(&self.disk(disk).await?).await?).await? {
-            Some(host) => bail!("disk {disk} is in use on {host}; stop its VM first"),
-            None => Ok(()),
-        }
-    }
-
     pub(crate) async fn find_name(&self, name: &str) -> Result<Option<Name>> {
         Ok(self.etcd.name(name).await?)
     }

@@ -81,7 +81,7 @@ impl Operator {
     }
 
     /// The head of the disk once it is drained and closed, or its last.
-    async fn closed_head(&self, disk: &DiskRecord) -> Result<Head> {
+    pub(super) async fn closed_head(&self, disk: &DiskRecord) -> Result<Head> {
         let mut drained_at = None;
         loop {
             let heads = self.heads_of(disk.id).await?;

@@ -1,7 +1,7 @@
 //! Listing, making, changing and freeing a storage's volumes.
 
 use super::volume::{Kind, StorageId, VmId, VolumeName};
-use crate::commands::{CloneSource, FromDisk, IfAttached, Layout, NameReuse, Operator, Overlays};
+use crate::commands::{CloneSource, IfAttached, Layout, NameReuse, Operator, Overlays};
 use anyhow::{Context, Result, ensure};
 use blockpool_cluster::etcd::{Fate, Name, Named};
 use clap::Subcommand;
@@ -128,23 +128,19 @@ impl Storage {
         self.operator.create_disk(&self.stored(&name), size_bytes, Layout::Layered).await.map(|()| name)
     }
 
-    /// The disk goes only once the image is whole, so one of them always has the data.
     async fn make_template(&self, name: &VolumeName) -> Result<VolumeName> {
         ensure!(name.kind == Kind::Disk, "{name} is a template's volume already");
         let (disk, template) = (self.stored(name), name.as_kind(Kind::Template));
         if self.find(&template).await?.is_none() {
-            self.operator.ensure_no_writer(&disk).await?;
-            let from = FromDisk { disk, snapshot: None, tolerance: Default::default() };
-            self.operator.create_image(&self.stored(&template), &from).await?;
-        } else {
-            // Its VM may have run since.
-            ensure!(
-                !self.operator.is_intact(&disk).await?,
-                "an interrupted run has left {template}, which may be older than {name}; remove it with \
-                 `pvesm free {}:{template}`, and run this again",
-                self.id
-            );
+            return self.operator.turn_into_image(&disk, &self.stored(&template)).await.map(|()| template);
         }
+        // Its VM may have run since.
+        ensure!(
+            !self.operator.is_intact(&disk).await?,
+            "an interrupted run has left {template}, which may be older than {name}; remove it with \
+             `pvesm free {}:{template}`, and run this again",
+            self.id
+        );
         self.free(name).await.map(|()| template)
     }
 

@@ -47,6 +47,9 @@ scripts! {
     drain_passes_attached_client, [], Fixed;
     drain_blames_answering_host, [], Fixed;
     small_host_waits_for_fence, [Fuse], Fixed;
+    restored_copy_is_auto_reset, [], Fixed;
+    template_drops_later_writes, [], Fixed;
+    template_drops_snapshots, [], Fixed;
     idle_disk_needs_reopen, [], Fixed;
     unused_disk_comes_to_need_a_reopen, [], Fixed;
     unused_disk_is_written_back_after_the_fence, [], Fixed;

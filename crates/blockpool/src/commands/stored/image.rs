@@ -55,8 +55,7 @@ impl Operator {
         bail!("{}: {Overtaken}, and a plain disk has no snapshots; stop its VM", cant_copy(&disk))
     }
 
-    /// The command's own snapshot exists only under the image's claim, so the next run finds one that this has left. No
-    /// operator's snapshot has a colon in its name.
+    /// The command's own snapshot exists only under the image's claim, so the next run finds one that this has left.
     async fn hold_and_copy(
         &self,
         claimed: &Claimed,
@@ -66,7 +65,7 @@ impl Operator {
         if from.snapshot.is_some() || disk.home.is_some() {
             return self.copy(claimed, self.moment_of(from, from.snapshot.as_deref())).await;
         }
-        let name = format!("image:{}", claimed.name);
+        let name = own_snapshot_for(&claimed.name);
         let left = self.find_snapshot(disk, &name).await?;
         self.claims().ensure_held(claimed).await?;
         if let Some(left) = left {
@@ -108,6 +107,11 @@ impl Operator {
         let (digest, ()) = tokio::try_join!(self.write_index(&volume, pieces.map(Ok)), fill)?;
         self.claims().finish_filling(&volume).await.map(|()| (volume, digest))
     }
+}
+
+/// No operator's snapshot has a colon in its name.
+pub fn own_snapshot_for(image: &str) -> String {
+    format!("image:{image}")
 }
 
 fn cant_copy(disk: &DiskRecord) -> String {

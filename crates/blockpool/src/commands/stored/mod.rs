@@ -13,6 +13,7 @@ pub use check::{Checked, check_disks};
 pub use disk::{Source, Tolerance};
 pub use export::export_disk;
 pub use image::FromDisk;
+pub(super) use image::own_snapshot_for;
 pub use moment::Moment;
 pub use restore::{Restore, restore_disk};
 

@@ -14,7 +14,7 @@ use crate::commands::{Content, NameReuse, Operator, notice};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::Image;
 use blockpool_cluster::etcd::{Claim, Claimed, Named};
-use blockpool_disk::Head;
+use blockpool_disk::{Head, Switches};
 use blockpool_store::{Description, Home};
 
 pub struct Restore {
@@ -61,6 +61,11 @@ pub async fn restore_disk(operator: &Operator, restore: &Restore) -> Result<()> 
     let (description, head) = claims.or_undo(&claimed, copy).await?;
     operator.publish_disk(&claimed, &description, head).await?;
     disk.say_if_in_use(&restore.name);
+    if disk.switches.auto_reset {
+        notice(&format!(
+            "its auto-reset is not restored; `blockpool disk auto-reset {name} on` switches that on again"
+        ));
+    }
     if !disk.description.snapshots.is_empty() {
         notice("its snapshots are not restored; --snapshot makes a disk of one");
     }
@@ -109,7 +114,9 @@ async fn copy(
         ensure!(now.position() == disk.position(), "it has changed while it was read, so that folder is no snapshot");
     }
     bar.finish_and_clear();
-    let head = operator.bars.while_checking(&claimed.name, folder.publish(disk.switches)).await?;
+    // Whoever restores a disk wants its content, which its next shutdown must not discard.
+    let switches = Switches { auto_reset: false, ..disk.switches };
+    let head = operator.bars.while_checking(&claimed.name, folder.publish(switches)).await?;
     if let Some(home) = &description.home {
         claims.finish_filling(&home.volume).await?;
     }
