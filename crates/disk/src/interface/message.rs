@@ -209,6 +209,8 @@ pub enum Finding {
     /// All is durable up to here.
     Durable(Position),
     Survey(Survey),
+    /// A revert has made the disk smaller than its reader was told. Nothing is damaged.
+    PastEnd,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -55,6 +55,7 @@ pub(crate) async fn read(disk: &Disk, range: BlockRange) -> Option<Vec<Block>> {
         let part = start..range.end.min(start + MESSAGE_BLOCKS as u64);
         match query(disk, &Query::Read(part.clone())).await? {
             (_, Finding::Blocks(blocks)) if blocks.len() as u64 == part.end - part.start => Some(blocks),
+            (_, Finding::PastEnd) => None,
             _ => {
                 disk.state().troubles.read_failed_at = Some(disk.io.now());
                 None
@@ -85,7 +86,7 @@ async fn while_closed(disk: &Disk, head: &Head, query: &Query) -> Option<Finding
         Query::Read(range) => {
             let mut gathering = Gathering::new(range.start, vec![None; (range.end - range.start) as usize]);
             gather(disk, &view, &mut gathering).await;
-            gathering.finish().map_or(Finding::Unreadable, Finding::Blocks)
+            gathering.finish().map_or_else(|| failure(&view, range), Finding::Blocks)
         }
         Query::Survey(range) => {
             Finding::Survey(survey(disk, &view, range.clone(), Survey::from_iter([(range.end, Fill::Below)])).await)
@@ -102,6 +103,10 @@ async fn while_closed(disk: &Disk, head: &Head, query: &Query) -> Option<Finding
     }
     // Only a later owner deletes files or writes the home volume, so this also vouches for failures.
     (Box::pin(look(disk)).await.ok()? == *head).then_some(finding)
+}
+
+fn failure(view: &View, read: &BlockRange) -> Finding {
+    if read.end > view.description().blocks() { Finding::PastEnd } else { Finding::Unreadable }
 }
 
 pub(crate) async fn gather(disk: &Disk, view: &View, gathering: &mut Gathering) {
@@ -125,9 +130,10 @@ fn view_of(state: &State, epoch: Epoch) -> Option<View> {
 /// Never ends once the owner has been sealed.
 pub(crate) async fn as_owner(disk: &Disk, epoch: Epoch, query: &Query) -> Finding {
     let finding = match query {
-        Query::Read(range) => {
-            read_as_owner(disk, epoch, range.clone()).await.map_or(Finding::Unreadable, Finding::Blocks)
-        }
+        Query::Read(range) => match read_as_owner(disk, epoch, range.clone()).await {
+            Some(blocks) => Finding::Blocks(blocks),
+            None => failure(&disk.until(|state| view_of(state, epoch)).await, range),
+        },
         Query::Survey(range) => {
             let begin = |state: &mut State| Some((view_of(state, epoch)?, state.serving()?.log.survey(range.clone())));
             let (view, in_log) = disk.until(begin).await;

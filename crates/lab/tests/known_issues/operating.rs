@@ -50,6 +50,8 @@ scripts! {
     restored_copy_is_auto_reset, [], Fixed;
     template_drops_later_writes, [], Fixed;
     template_drops_snapshots, [], Fixed;
+    one_zeroing_fills_the_array, [LoopDevices], Fixed;
+    reader_past_reverted_end_raises_alarm, [], Fixed;
     idle_disk_needs_reopen, [], Fixed;
     unused_disk_comes_to_need_a_reopen, [], Fixed;
     unused_disk_is_written_back_after_the_fence, [], Fixed;

@@ -11,8 +11,8 @@ mod contents;
 mod head;
 mod names;
 
-use super::directory::{Attributes, Directory, if_present, remove_folder};
-use blockpool_block::{DiskId, FileName, Folder, FolderError, FolderOp, FolderReply, FolderResult, Room};
+use super::directory::{Attributes, Directory, if_present, remove_folder, room_around};
+use blockpool_block::{DiskId, FileName, Folder, FolderError, FolderOp, FolderReply, FolderResult};
 use contents::Contents;
 use names::{Medium, Place};
 use std::fs::{self, File};
@@ -154,13 +154,7 @@ impl Folders {
                 self.close(*folder);
                 Ok(FolderReply::Done)
             }
-            FolderOp::Room => {
-                let space = rustix::fs::statvfs(array.path())?;
-                let bytes = |blocks: u64| blocks.saturating_mul(space.f_frsize);
-                // As `df` does, this leaves out what the file system reserves for others.
-                let total = space.f_blocks.saturating_sub(space.f_bfree).saturating_add(space.f_bavail);
-                Ok(FolderReply::Room(Room { free_bytes: bytes(space.f_bavail), total_bytes: bytes(total) }))
-            }
+            FolderOp::Room => Ok(FolderReply::Room(room_around(array.path())?)),
         }
     }
 }
