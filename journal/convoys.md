@@ -73,3 +73,8 @@ Earlier trials that lost, in `storm-cold` and `workday` against 12.7 and 11.9: a
 
 Do scouts gain as much where links are narrow and hops are real? On one machine a hop costs little. Play `storm --desktops 1333 --spread 300s` with `blockpool-lab fleet`, on this build and on 0.2.0 in turn, and
 once more on this build with `--start overnight`. For that start `fleet prepare` hashes all 240 GiB and waits until the hosts have prewarmed, which takes up to 15 minutes. The other steps are the usual ones.
+
+## An index that hangs again and again
+
+With the new timing, the simulator's seed 404 made seven reads of one index block hang in a row. The pause between repeats doubled without limit, so the guest was still waiting after 300 s.
+It would also have waited as long again as any outage had lasted. The pause now ends at 20 s. That alone would pile reads up, so a fetch keeps six repeats and cancels the older ones.

@@ -15,6 +15,10 @@ pub enum Output {
         tag: u64,
         op: ArrayOp,
     },
+    /// This `Array` read needs no answer any more.
+    CancelRead {
+        tag: u64,
+    },
     /// Answers `read_image` or `fetch`, block for block. `None` is a miss of a fetch, or an array error of a read.
     Found {
         tag: u64,
@@ -64,6 +68,10 @@ impl Io {
 
     pub fn random_below(&mut self, limit: usize) -> usize {
         self.random.below(limit as u64) as usize
+    }
+
+    pub fn cancel_read(&mut self, tag: u64) {
+        self.outputs.push_back(Output::CancelRead { tag });
     }
 
     pub fn send(&mut self, to: Incarnation, message: Message) {
