@@ -5,13 +5,15 @@
 //! that is interrupted leaves an image held for too long, and never for too short.
 
 use super::Operator;
-use anyhow::{Context, Result, bail};
+use super::folders::open_at_end;
+use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::{DiskRecord, Hold, Image, Volume, VolumeName};
 use blockpool_cluster::etcd::{Name, Named};
-use blockpool_disk::{Command, Head, Outcome};
+use blockpool_disk::{Command, Head, Outcome, Tenure};
 use blockpool_store::{Description, Epoch};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -83,10 +85,36 @@ impl Operator {
         Ok(holders().await?.map(|disk| disk.name).collect())
     }
 
-    /// It passes over the disks that wait.
-    pub(super) async fn try_to_update_records(&self, disks: impl Iterator<Item = DiskRecord>) {
-        let update = async |disk: DiskRecord| _ = timeout(LOOK_WITHIN, self.update_record(&disk, None)).await;
-        stream::iter(Vec::from_iter(disks.map(update))).buffer_unordered(LOOKS_AT_ONCE).collect::<()>().await;
+    /// Gives the disks that it has passed over, such as those that wait.
+    pub(super) async fn try_to_update_records(&self, disks: impl Iterator<Item = DiskRecord>) -> Vec<DiskRecord> {
+        let update = async |disk: DiskRecord| {
+            let updated = timeout(LOOK_WITHIN, self.update_record(&disk, None)).await;
+            (!matches!(updated, Ok(Ok(_)))).then_some(disk)
+        };
+        stream::iter(Vec::from_iter(disks.map(update)))
+            .buffer_unordered(LOOKS_AT_ONCE)
+            .filter_map(ready)
+            .collect()
+            .await
+    }
+
+    /// For disks whose records may be old, and that no host can describe. Their folders alone can (S10).
+    pub(super) async fn ensure_no_folder_needs(&self, disks: &[DiskRecord], image: &Image) -> Result<()> {
+        let needs_it = async |disk: &DiskRecord| {
+            let head = self.heads_of(disk.id).await?.on_array.filter(|head| head.tenure != Tenure::Deleted);
+            let Some(head) = head else { return Ok(false) };
+            let view = open_at_end(&self.array, disk.id, &head).await?;
+            anyhow::Ok(view.description().images().any(|its| its.id == image.id))
+        };
+        let check = async |disk: &DiskRecord| {
+            let (name, image) = (&disk.name, &image.volume);
+            let unknown =
+                || format!("can't tell whether disk {name} needs image {image}; reopen or delete that disk first");
+            let is_needed = needs_it(disk).await.with_context(unknown)?;
+            ensure!(!is_needed, "image {image} is in use by disk {name} or one of its snapshots; delete that first");
+            Ok(())
+        };
+        stream::iter(Vec::from_iter(disks.iter().map(check))).buffered(LOOKS_AT_ONCE).try_collect().await
     }
 }
 

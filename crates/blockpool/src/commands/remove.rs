@@ -47,7 +47,8 @@ impl Operator {
         }
         self.ensure_unneeded(image, overlays).await?;
         // An etcd that has gone back may have missed a reset to this image.
-        self.try_to_update_records(self.etcd.disks().await?.into_iter().filter(|disk| disk.home.is_none())).await;
+        let layered = self.etcd.disks().await?.into_iter().filter(|disk| disk.home.is_none());
+        self.ensure_no_folder_needs(&self.try_to_update_records(layered).await, image).await?;
         let Some(claimed) = self.etcd.claim_image(found, fate).await? else { return Ok(false) };
         if let Err(needed) = self.ensure_unneeded(image, overlays).await {
             self.etcd.publish_image(&claimed, image.clone()).await?;
