@@ -15,6 +15,8 @@ Figures are single runs of [the model](storm-model.md). Waits are p99s in second
 of about 2.6 ms, with standstills, once or twice for each page. A desktop that finds everything on its trace waits 1.3, and one round trip a page adds 1.7. So the floor is about 0.24.
 Below that, a trace is needed. That is why an image that is made from a disk now inherits the disk's boot.
 
+**That takes a night that is long enough to finish.** The scoreboard's row allows a sixteenth of 15 minutes for its sixteenth of the blocks, and waits 7.67, or 0.61 of the cold wait. With `--night 200` the same build waits 4.82.
+
 ## Each home loads for itself
 
 A keeper could push lists of pages, as it does along a trace. But only a home knows its room, its guests and what it has. So each home pulls, one page at a time.
