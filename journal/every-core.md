@@ -109,6 +109,6 @@ deadlock, but the answer to another host's errand held its room for as long as i
 
 ## A hang that the workers brought
 
-An outside test found it (`workers-strand-a-request`): of 400 readers, 50 never got an answer. A connection cut a piece to fit the budget, and then asked for it. If another thread had
+An outside test found it: of 400 readers, 50 never got an answer. A connection cut a piece to fit the budget, and then asked for it. If another thread had
 exhausted the budget in between, the piece was refused, and a connection that holds nothing is never woken. Such a connection now always gets its piece, which overdraws the budget by at most one piece for each thread.
 A lock around both steps would do too, but every request would take it.

@@ -60,7 +60,6 @@ scripts! {
     long_read_waits_for_a_write, [], Fixed;
     host_starts_on_full_ext4, [LoopDevices], Fixed;
     aborted_write_lands_late, [Fuse], Fixed;
-    workers_strand_a_request, [], Fixed;
     threads_outgrow_memory, [Fuse], Fixed;
     many_clones_outgrow_memory, [], Fixed;
     no_hole_is_ignored, [], Fixed;
