@@ -183,11 +183,15 @@ impl Pacer {
         (self.has_request() && self.has_room(now)).then_some(self.next_send)
     }
 
+    pub fn mean_seconds(&self) -> f64 {
+        self.mean_seconds
+    }
+
     /// A write of this many ops has succeeded after this long.
-    pub fn learn(&mut self, now: Time, ops: usize, took: Duration) {
+    pub fn learn(&mut self, now: Time, ops: usize, took: Duration, mean_when_sent: f64) {
         let seconds = took.as_secs_f64().max(1e-5);
-        // An answer that was delayed by an outage would otherwise hold the pace down long after it.
-        self.mean_seconds += (seconds.min(8.0 * self.mean_seconds) - self.mean_seconds) / 8.0;
+        // The answers that an outage has delayed would otherwise hold the pace down long after it.
+        self.mean_seconds += (seconds.min(8.0 * mean_when_sent) - self.mean_seconds) / 8.0;
         self.idle.add(now, seconds);
         let Some(idle_seconds) = self.idle.seconds().filter(|_| !self.idle.is_probing(now)) else { return };
         let writers = (self.writers * FIRST_WRITERS.0).min(self.writers + FIRST_WRITERS.1) as f64;
@@ -208,13 +212,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_many_late_answers_after_an_outage_slow_the_pace_no_more_than_eight_times() {
+        let now = Time::default();
+        let mut pacer = Pacer::new(IdleLatency::new(now, Duration::from_secs(10)), Duration::from_secs(5));
+        let (before, mean) = (pacer.ops_per_second(now), pacer.mean_seconds());
+        (0..100).for_each(|_| pacer.learn(now, 4, Duration::from_secs(20), mean));
+        assert!(pacer.ops_per_second(now) >= before / 8.0);
+    }
+
+    #[test]
     fn a_late_batch_has_its_share_although_the_idle_latency_is_out_of_date() {
         let (mut now, interval) = (Time::default(), Duration::from_secs(5));
         let mut pacer = Pacer::new(IdleLatency::new(now, Duration::from_secs(10)), interval);
         pacer.hosts = 4;
         for millis in [1; 500].into_iter().chain([40; 500]) {
             now = now + Duration::from_millis(millis);
-            pacer.learn(now, 1, Duration::from_millis(millis));
+            pacer.learn(now, 1, Duration::from_millis(millis), pacer.mean_seconds());
         }
         let mut in_flight_at = |now: Time, since: Time| {
             pacer.batches = [(since, 0)].into();

@@ -92,9 +92,8 @@ impl<'a> Array<'a> {
     async fn paced_write<T, E>(&self, bytes: usize, write: impl Future<Output = Result<T, E>>) -> Result<T, E> {
         let timed = async {
             let (io, sent_at) = (&self.disk.io, self.disk.io.now());
-            write
-                .await
-                .inspect(|_| self.disk.pacer.borrow_mut().learn(io.now(), ops_for(bytes), io.now().since(sent_at)))
+            let (pacer, mean) = (&self.disk.pacer, self.disk.pacer.borrow().mean_seconds());
+            write.await.inspect(|_| pacer.borrow_mut().learn(io.now(), ops_for(bytes), io.now().since(sent_at), mean))
         };
         self.paced(ops_for(bytes), timed).await
     }
