@@ -108,15 +108,22 @@ fn a_write_through_disks_backlog_is_written_back_in_many_stays() {
 
 #[test]
 fn a_drain_ends_although_no_owner_stays_for_a_whole_pass() {
-    drain_while_moving(4);
+    drain_while_moving(4, 1000);
 }
 
 #[test]
 fn a_drain_ends_although_each_owner_is_given_more_than_it_writes_back() {
-    drain_while_moving(500);
+    drain_while_moving(500, 1000);
 }
 
-fn drain_while_moving(writes_per_stay: u64) {
+/// A known issue: no owner stays for a takeover, the shortest round and its commit.
+#[test]
+#[should_panic(expected = "the drain never returns")]
+fn a_drain_ends_although_no_owner_stays_for_a_whole_round() {
+    drain_while_moving(4, 150);
+}
+
+fn drain_while_moving(writes_per_stay: u64, stay_millis: u64) {
     let mut rig = Rig::new(3, 256 << 20, 500);
     let disk = rig.create_plain();
     let client = start_writing(&mut rig, 0, disk, 3000, 0);
@@ -126,7 +133,7 @@ fn drain_while_moving(writes_per_stay: u64) {
     rig.run_millis(200);
     for stay in 1..100 {
         let client = start_writing(&mut rig, stay % 3, disk, writes_per_stay, stay as u64 * writes_per_stay * 100 + 50);
-        let end = rig.now + Duration::from_secs(1);
+        let end = rig.now + Duration::from_millis(stay_millis);
         rig.run_until(|rig| (rig.now >= end || rig.finished.contains_key(&drain)).then_some(()));
         if let Some(drained) = rig.finished.remove(&drain) {
             drained.unwrap();
