@@ -47,12 +47,9 @@ fn writers_on_hosts_that_each_get_few_ops_write_equally_much_while_backlogs_fill
 }
 
 #[test]
-#[should_panic(expected = "misses the aim")]
 fn pacing_converges_with_more_hosts_than_the_array_has_room_for_requests() {
     let figures = burst("--hosts 120 --memory-mib 16 --writers 1000 --array-iops 5000 --seconds 30");
-    assert!(figures.array_busy > 0.9 && figures.fairness > 0.9 && figures.read_p99_ms < 27.0, "{figures:?}");
-    // A known issue.
-    assert!(figures.read_p99_ms < 25.0, "it misses the aim: {figures:?}");
+    assert!(figures.array_busy > 0.9 && figures.fairness > 0.9 && figures.read_p99_ms < 25.0, "{figures:?}");
 }
 
 #[test]

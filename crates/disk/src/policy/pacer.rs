@@ -19,7 +19,7 @@ use std::time::Duration;
 pub(crate) const LONGEST_WRITE_BYTES: u32 = 256 << 10;
 const GREATEST_WINDOW: f64 = 128.0;
 /// A host's target for the delay if each of its writers gets one op a second. At 100 ops it is a tenth of this.
-const QUEUE_SECONDS: f64 = 0.008;
+const QUEUE_SECONDS: f64 = 0.007;
 /// The error is the logarithm of wanted over measured latency. It is capped, so that one stray answer moves little.
 const GREATEST_ERROR: f64 = 0.25;
 const GAIN_PER_ANSWER: f64 = 0.04;
@@ -127,12 +127,19 @@ impl Pacer {
         (OWN_WEIGHT * f32::from(self.is_late(now)) + (1.0 - OWN_WEIGHT) * self.others_late_share()).min(1.0)
     }
 
+    fn sharing_hosts(&self) -> f64 {
+        self.hosts.clamp(2, FLOOR_HOSTS) as f64
+    }
+
+    fn least_window(&self) -> f64 {
+        let for_all = if self.waiters > 0 { AWAITED_CLUSTER_WINDOW } else { CLUSTER_WINDOW };
+        (for_all / self.sharing_hosts()).min(CLUSTER_WINDOW)
+    }
+
     fn window(&self, now: Time) -> f64 {
-        let hosts = self.hosts.clamp(2, FLOOR_HOSTS) as f64;
-        let late_hosts = 1.0 + (hosts - 1.0) * f64::from(self.others_late_share());
-        let usual = if self.waiters > 0 { AWAITED_CLUSTER_WINDOW } else { CLUSTER_WINDOW } / hosts;
+        let late_hosts = 1.0 + (self.sharing_hosts() - 1.0) * f64::from(self.others_late_share());
         let if_late = if self.is_late(now) { LATE_CLUSTER_WINDOW / late_hosts } else { 0.0 };
-        self.window.max(usual.max(if_late).min(CLUSTER_WINDOW))
+        self.window.max(self.least_window()).max(if_late.min(CLUSTER_WINDOW))
     }
 
     /// The receiver fires when the request may go. Each ticket must be given to `end`.
@@ -202,7 +209,9 @@ impl Pacer {
         if std::mem::take(&mut self.was_limited) || error < 0.0 {
             // A low gain keeps shares steady, but a host with few answers must learn more from each.
             let gain = (GAIN_PER_SECOND / ops_per_second).clamp(GAIN_PER_ANSWER, 1.0).min(GAIN_PER_ROUND_TRIP / window);
-            self.window = (window * ((gain * ops as f64).min(1.0) * error).exp()).min(GREATEST_WINDOW);
+            // A late batch's share ends with it. A host that kept it would make the others late in turn.
+            let own = self.window.max(self.least_window());
+            self.window = (own * ((gain * ops as f64).min(1.0) * error).exp()).min(GREATEST_WINDOW);
         }
     }
 }
