@@ -2,6 +2,7 @@
 
 use crate::batch::{self, Draft};
 use crate::checkpoint::{Checkpoint, Segment, merge_from};
+use crate::codec::Codec;
 use crate::cut::{Contents, Cut};
 use crate::description::{Change, Description};
 use crate::error::{Error, Result};
@@ -70,6 +71,10 @@ impl Writer {
 
     /// Writes a checkpoint first if one is due.
     pub async fn append(&mut self, io: &impl Io, cut: &Cut) -> Result<View> {
+        self.append_with(io, cut, self.log.settings.codec).await
+    }
+
+    pub async fn append_with(&mut self, io: &impl Io, cut: &Cut, codec: Codec) -> Result<View> {
         if cut.entries() > Cut::MAX_ENTRIES {
             return Error::refused(format!("a batch takes {} entries, and not {}", Cut::MAX_ENTRIES, cut.entries()));
         }
@@ -79,7 +84,7 @@ impl Writer {
         if self.is_checkpoint_due() {
             self.checkpoint(io).await?;
         }
-        let (contents, data) = Contents::pack(io, &cut.to_vec(), self.log.settings.codec).await;
+        let (contents, data) = Contents::pack(io, &cut.to_vec(), codec).await;
         let header = Header { sequence: cut.sequence, trail: self.view.0.trail.clone(), body: Body::Batch(contents) };
         self.write(io, Draft::new(header, data, Vec::new())).await
     }

@@ -1,6 +1,7 @@
 //! Counts the memory that logs take, and shares it out.
 
 use crate::interface::message::MESSAGE_BLOCKS;
+use crate::runtime::signal::Finally;
 use blockpool_block::{BLOCK_BYTES, Block, Store};
 use blockpool_store::Cut;
 use std::cell::Cell;
@@ -18,6 +19,11 @@ const PRESSURE: f64 = 0.15;
 const JOBS_SHARE: usize = 64;
 /// but each may always have those of one op. So none waits for a job that hangs.
 const LEAST_JOB_BLOCKS: usize = 16;
+
+/// The batches that are compressed at one time have at most so many full cuts, so that one can follow another,
+const COMPRESSED_CUTS: usize = 2;
+/// or 32 MiB if that is more.
+const LEAST_COMPRESSED_BLOCKS: usize = 8192;
 
 /// The limits are ceilings: whatever the logs don't use is the read cache's.
 pub(crate) struct Memory {
@@ -40,6 +46,7 @@ pub(crate) struct Memory {
     pub piece_writes: usize,
     /// What jobs have been granted.
     job_blocks: Cell<usize>,
+    compressed_blocks: Cell<usize>,
 }
 
 impl Memory {
@@ -58,6 +65,7 @@ impl Memory {
             map_bytes: memory_bytes / 10,
             cut_writes,
             job_blocks: Cell::default(),
+            compressed_blocks: Cell::default(),
             piece_writes: (cut_writes / 4).clamp(1, MESSAGE_BLOCKS),
         }
     }
@@ -69,6 +77,16 @@ impl Memory {
         let granted = wanted.min(LEAST_JOB_BLOCKS.max(free / 2));
         self.job_blocks.set(others + granted);
         granted
+    }
+
+    /// Room for a batch's compressed copy, until the result is dropped. A raw batch needs no copy, so one that gets no
+    /// room needn't wait for batches that hang.
+    pub fn room_to_compress(&self, blocks: usize) -> Option<impl Sized> {
+        let total = self.compressed_blocks.get() + blocks;
+        (total <= LEAST_COMPRESSED_BLOCKS.max(COMPRESSED_CUTS * self.cut_writes)).then(|| {
+            self.compressed_blocks.set(total);
+            Finally(move || self.compressed_blocks.update(|total| total - blocks))
+        })
     }
 
     /// A block is read into one buffer, and written from another.
@@ -166,4 +184,18 @@ impl Drop for Charge {
 
 fn bytes_of(block: &Block) -> usize {
     if block.is_zero() { ENTRY_BYTES } else { FULL_ENTRY_BYTES }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_that_hang_hold_no_more_than_two_compressed_cuts() {
+        let memory = Memory::new(Store::new(1 << 30), 1);
+        let mut hung = Vec::from_iter((0..8).filter_map(|_| memory.room_to_compress(memory.cut_writes)));
+        assert!(hung.len() == 2 && memory.room_to_compress(1).is_none());
+        hung.pop();
+        assert!(memory.room_to_compress(memory.cut_writes).is_some());
+    }
 }

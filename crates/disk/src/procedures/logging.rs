@@ -15,7 +15,7 @@ use crate::state::log::{self, to_store};
 use crate::state::marks::{Mark, Marks, needs_write_back};
 use crate::state::owner::{Owner, Upkeep, UpkeepConditions};
 use blockpool_block::{BLOCK_BYTES, Block, Fingerprint, Role, Time};
-use blockpool_store::{Change, Chore, Content, Epoch, Error, Job, View, Writer};
+use blockpool_store::{Change, Chore, Codec, Content, Epoch, Error, Job, View, Writer};
 use std::time::Duration;
 
 /// A job that has failed is due again at once, and may be long.
@@ -210,9 +210,11 @@ impl Logger<'_> {
         // A host that is stopping can't wait for the cleaner, and a batch of trims gives it something to free.
         let fits =
             disk.is_leaving() || blocks.is_empty() || self.room.take(disk, (blocks.len() * BLOCK_BYTES) as u64).await;
-        let written = if fits { writer.append(&array, &batch).await } else { Err(Error::Full) };
+        let room = disk.memory.room_to_compress(blocks.len());
+        let codec = if room.is_some() { disk.config.store.codec } else { Codec::Raw };
+        let written = if fits { writer.append_with(&array, &batch, codec).await } else { Err(Error::Full) };
         // While a failed batch waits for its next try, it must not hold up the upkeep that would make room for it.
-        drop(under_way);
+        drop((under_way, room));
         if self.raise(written, Some(batch.sequence)).await? {
             self.owner(|owner| owner.logged_at = disk.io.now())?;
             disk.admission.borrow_mut().logged(bytes);
