@@ -30,7 +30,7 @@ const CLUSTER_WINDOW: f64 = 8.0;
 /// Each host that is awaited has that many to itself, up to this many for all hosts together.
 const AWAITED_CLUSTER_WINDOW: f64 = 128.0;
 /// The hosts that are late share this many. They may all be late for minutes, and read misses then wait behind these.
-const LATE_CLUSTER_WINDOW: f64 = 16.0;
+const LATE_CLUSTER_WINDOW: f64 = 24.0;
 /// A host's own part in the share of late hosts that it passes on. The rest is from some twenty hosts before it.
 const OWN_WEIGHT: f32 = 0.1;
 /// Shares stop falling at this many hosts, since a larger cluster has a larger array.
@@ -209,8 +209,8 @@ impl Pacer {
         if std::mem::take(&mut self.was_limited) || error < 0.0 {
             // A low gain keeps shares steady, but a host with few answers must learn more from each.
             let gain = (GAIN_PER_SECOND / ops_per_second).clamp(GAIN_PER_ANSWER, 1.0).min(GAIN_PER_ROUND_TRIP / window);
-            // A late batch's share ends with it. A host that kept it would make the others late in turn.
-            let own = self.window.max(self.least_window());
+            // Where buffers fill, the array is overloaded, and a host that kept a late batch's share would make others late.
+            let own = if self.writers > 1 { self.window.max(self.least_window()) } else { window };
             self.window = (own * ((gain * ops as f64).min(1.0) * error).exp()).min(GREATEST_WINDOW);
         }
     }
