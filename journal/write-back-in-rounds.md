@@ -58,5 +58,7 @@ Never merging layers that aren't at home would have needed no new field, but the
 ## What is still open
 
 - A write-through write takes about 300 ms on an array with a latency of 5 ms, and the shortest round with its commit over 140 ms. A guest that is restarted every 150 ms gets no answer, with or without a backlog. It was a wrong guess that the backlog was the cause.
-- The check's `two_programs` (mount, N = 1, seed 2002), which showed the first problem, still has a drain with no end in twice 90 s. Its disk got 320 attachment commands in 200 s, on a debug build and an overloaded machine. Its stays may be shorter than a takeover and a round, but that was not traced.
+- A drain has no end while no owner stays for a takeover, the shortest round and its commit, which are some 30 requests in a row. A fence and a second takeover come first if the last owner had a write under way.
+  The check's `two_programs` (mount, N = 1, seed 2002) held once with the pass that outlives its epoch. In another play on an overloaded machine, stays lasted 0.64 s, and the volume stood still for up to a minute.
+  Making a move wait for the round would end that, at the guest's cost.
 - In `trims_in_turns` (mount, N = 2, seed 2001) the drain now takes 10 s. The `disk release` of that 64 GiB disk, later in the episode, had no end in twice 90 s on the same machine, which was not traced either.
