@@ -19,3 +19,6 @@ Its planted bug `tidy_counts_on_flush` deletes what the base needs within 11 ste
 Any other takeover on that host therefore ends the tidier's turn before it asks whether the session is quiet.
 
 The head has a flag, `needs_upkeep`, so that a sweep finds such disks in etcd without reading any folder.
+
+A tidy first checks that the base's files have their lengths. Without that it took new epochs on a folder that old files had been laid over, and the right copy of that folder then counted as old.
+The check is left out just after a reopen, which has given that copy up. A disk that keeps such damage later gets its upkeep only while it is open.

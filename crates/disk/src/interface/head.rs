@@ -127,9 +127,12 @@ impl Head {
 
     /// Whether its epoch may be one that has removed all attachments for a reset or a revert (D12).
     pub fn is_just_cleared(&self) -> bool {
-        self.owner().is_some()
-            && self.attachments_since == self.epoch.number
-            && self.attachments == Attachments::default()
+        self.owner().is_some() && self.starts_afresh()
+    }
+
+    /// Whether its epoch has ended all tokens for good, as a reopen's does.
+    pub(crate) fn starts_afresh(&self) -> bool {
+        self.attachments_since == self.epoch.number && self.attachments == Attachments::default()
     }
 
     pub fn name(&self) -> HeadName {

@@ -3,7 +3,7 @@
 //! Each step has an epoch of its own, with no holders. It writes one checkpoint with the base's content, and that
 //! counts by becoming the next head's base. So S11 and S13 only ever go by the base (journal/upkeep-of-closed-disks.md).
 
-use super::array::{self, Array};
+use super::array::{self, Array, Patient};
 use super::home;
 use super::steward::order;
 use crate::interface::command::{CommandError, Trouble};
@@ -11,13 +11,17 @@ use crate::interface::head::Head;
 use crate::runtime::signal::race;
 use crate::state::disk::{Aim, Disk, State};
 use crate::state::marks::needs_write_back;
-use blockpool_store::{View, Writer, delete_unneeded};
+use blockpool_store::{View, Writer, delete_unneeded, is_tail_sound};
 
 /// Fails as soon as anything else changes the head.
 pub(crate) async fn run(disk: &Disk, mut head: Head) -> Result<Head, CommandError> {
     let turn = Some(disk.io.serial());
     disk.change(|state| state.tidier = turn);
     let mut view = array::open(disk, head.base).await?;
+    // A new epoch would make the right copy of this folder an old one. A reopen has given that copy up.
+    if !head.starts_afresh() && !is_tail_sound(&Patient(Array::of(disk)), &view).await {
+        return Err(Trouble::Damaged("some of its files are missing or cut short".into()).into());
+    }
     loop {
         if needs_write_back(&view) {
             home::open_session(disk).await?;

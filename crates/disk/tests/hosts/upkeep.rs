@@ -2,7 +2,7 @@
 
 use crate::guests::{block, read_of};
 use crate::rig::{Rig, volume_of};
-use blockpool_block::{AttachmentChange, DiskId};
+use blockpool_block::{AttachmentChange, DiskId, Folder};
 use blockpool_disk::{Command, Outcome, Reply, Request};
 use blockpool_store::HomeOp;
 
@@ -36,6 +36,20 @@ fn a_closed_disk_gets_its_upkeep_and_needs_no_reopen_at_any_moment_of_it() {
     let Ok(Outcome::Found(head, description)) = rig.command(2, disk, Command::LookUp) else { panic!("no disk") };
     assert!(!head.needs_upkeep && head.home_writer.is_none() && description.home.unwrap().adopted.is_empty());
     assert!(rig.array.used_bytes() < 1 << 20);
+}
+
+#[test]
+fn a_folder_with_a_short_file_keeps_its_head_so_that_its_right_copy_can_be_put_back() {
+    let (mut rig, disk) = closed_in_a_hurry();
+    let (right, head, folder) = (rig.array.fork(), rig.head(disk), Folder::Disk(disk));
+    let files = rig.array.files(folder).into_iter().map(|name| (rig.array.file(folder, &name).unwrap(), name));
+    let (bytes, largest) = files.max_by_key(|(bytes, _)| bytes.len()).unwrap();
+    rig.array.set_file(folder, &largest, Some(&bytes[..bytes.len() / 4]));
+    let refusal = rig.command(1, disk, Command::Tidy).unwrap_err().to_string();
+    assert!(rig.head(disk) == head && refusal.contains("missing or cut short"), "{refusal}");
+    rig.array.roll_back_to(&right);
+    rig.command(1, disk, Command::Tidy).unwrap();
+    assert_eq!(rig.at_home(disk, 0..2 * BLOCKS) as u64, 2 * BLOCKS);
 }
 
 #[test]
