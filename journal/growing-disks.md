@@ -27,7 +27,7 @@ Nothing fences a command. A `truncate` that was held up could come after a large
 | **`fallocate` of the last byte** | None: it never shrinks or overwrites. Chosen |
 | Write one zero at the end, under a lock, if the file is shorter | Used where there is no `fallocate`, as on NFS 3 |
 
-With `nolock` that lock holds only on one machine. A command that stalls between its look and its write, while another machine grows the disk and the guest's data is written back there, then spoils that one block.
+With `nolock` that lock holds only on one machine. A command that stalls between its look and its write, while another machine grows the disk and the guest's data is written back there, would spoil that one block. So the write is refused on such a mount. That refusal has not run on real NFS.
 Its fingerprint shows that (D1), so it is unreadable and never wrong.
 
 A LUN that the array has grown may have old data in its new part. The disk would read zeros there, but the volume would no longer be the disk (D13). Zeroing it would be another unfenced write, so the command refuses.

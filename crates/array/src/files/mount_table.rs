@@ -70,6 +70,12 @@ pub(super) fn is_local(file: &File) -> bool {
     major != 0 || MountTable::read().is_ok_and(|table| table.entries().any(is_listed))
 }
 
+/// Whether the file's mount keeps its locks on this machine.
+pub(super) fn has_local_locks(file: &File) -> io::Result<bool> {
+    let (major, minor) = Attributes::cached(file)?.file_system_numbers();
+    Ok(MountTable::read()?.has_local_locks(&format!("{major}:{minor}")))
+}
+
 pub(super) fn renames_of(file: &File) -> io::Result<Renames> {
     let (major, minor) = Attributes::cached(file)?.file_system_numbers();
     let table = MountTable::read()?;
@@ -90,6 +96,11 @@ impl MountTable {
     /// The path of an unrelated mount may have any bytes.
     pub fn read() -> io::Result<MountTable> {
         Ok(MountTable(String::from_utf8_lossy(&fs::read("/proc/self/mountinfo")?).into_owned()))
+    }
+
+    fn has_local_locks(&self, device: &str) -> bool {
+        let is_local = |option| matches!(option, "nolock" | "local_lock=all" | "local_lock=posix");
+        self.entries().any(|entry| entry.device == device && entry.options.split(',').any(is_local))
     }
 
     /// Names each mount at this path or above it. The path must be absolute, and no link in it is followed.
@@ -119,6 +130,14 @@ mod tests {
     const TABLE: &str = "1 0 8:1 / / rw shared:1 - ext4 /dev/sda1 rw\n\
         2 1 0:50 / /srv/the\\040array rw - nfs4 server:/a rw,vers=4.2,rsize=8192,wsize=32768,softerr\n\
         3 1 0:51 / /srv/the rw - tmpfs  rw\n";
+
+    #[test]
+    fn a_mount_whose_locks_reach_no_server_is_known() {
+        let line = |(minor, options)| format!("40 1 0:{minor} / /srv/{minor} rw - nfs nas:/x rw,vers=3,{options}\n");
+        let options = ["nolock,local_lock=all", "local_lock=posix", "local_lock=flock", "local_lock=none"];
+        let table = MountTable((1..).zip(options).map(line).collect());
+        assert_eq!(["0:1", "0:2", "0:3", "0:4"].map(|it| table.has_local_locks(it)), [true, true, false, false]);
+    }
 
     #[test]
     fn options_are_read_whole() {
