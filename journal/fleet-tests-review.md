@@ -89,3 +89,5 @@ These are from 79 plays with the seeds 8101 to 8104, on several builds and at lo
 | `two_programs`, mount, N = 2, 8101 | P3: two drains had no end in 90 s. Owners stayed for 0.64 s on average, and the volume stood still for 40 s at a time. The product is wrong, and it is a known issue |
 | `old_files`, mount, N = 1, 8102 | P13: the right folder was put back, and the disk waited, since three epochs had been taken on the old files. That fits the tidying, which now leaves a folder with short files alone. Three probes with idle hosts took no epoch, so the cause is inferred |
 | `large_disks`, mount, N = 2, 8104 | P3: two drains of a plain clone had no end in 90 s. Its guest zeroes 3 GiB at a time, in part with `NO_HOLE`. The lab's mount allocates by writing, at 4 s for each GiB, which outlasts most owners. That is the likely cause. The episode can now fill nine tenths of `TMPDIR` |
+
+On 3ea71119 that play of `old_files` held, and that of `two_programs` broke P3 again.
