@@ -34,3 +34,5 @@ Those hosts then refused to stop.
 | A missing folder counts as a deletion | A wrong mount would make hosts drop acknowledged writes |
 | Have the holders delete the folder first | A recovery could then find a manifest without a folder, which looks like a lost disk (d8ce060c) |
 | **Make the holders look while the last head is still there** | Chosen. A holder that is cut off just then still misses it, which is among the known issues |
+
+That was not enough. A delete that is killed right after the last head has told nobody, and its next run no longer knows the holders. `interrupted_commands` met that once, on a busy machine. Such a run now makes every host look.
