@@ -62,3 +62,9 @@ Never merging layers that aren't at home would have needed no new field, but the
   The check's `two_programs` (mount, N = 1, seed 2002) held once with the pass that outlives its epoch. In another play on an overloaded machine, stays lasted 0.64 s, and the volume stood still for up to a minute.
   Making a move wait for the round would end that, at the guest's cost.
 - In `trims_in_turns` (mount, N = 2, seed 2001) the drain now takes 10 s. The `disk release` of that 64 GiB disk, later in the episode, had no end in twice 90 s on the same machine, which was not traced either.
+
+## A resumed pass put older versions over newer ones
+
+The outside check saw it on a volume (P7; `partings`, seed 9201). An owner left an outdated pass only in memory, wrote newer versions, and lost that round. Its successor found the old pass in the
+checkpoint and resumed it. Reads and the final drain were right. Never leaving a pass would mend it, but a write-through would then wait for versions that are long overwritten.
+So leaving a pass is now a commit of its own, which must count before the next job starts.

@@ -320,10 +320,8 @@ async fn run_job(disk: Disk, epoch: Epoch, mut job: Job, rounds: Rounds) {
             };
             race(work, disk.until(|state| is_home_awaited(state).then_some(None))).await
         }
+        Chore::WriteBack if job.resumes_pass() && is_outdated(&disk, job.goal()) => Some(Ok(job.give_up_pass())),
         Chore::WriteBack => {
-            if is_outdated(&disk, job.goal()) {
-                job.begin_new_pass();
-            }
             let (goal, began) = (job.goal(), disk.io.now());
             let next_runs = |may_end| rounds.next_runs(&disk, goal, began, may_end);
             Some(job.run_round(&Array::with_session(&disk, session), next_runs).await)

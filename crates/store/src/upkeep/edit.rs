@@ -23,6 +23,7 @@ pub(super) struct Edit {
 }
 
 pub(super) enum Finding {
+    PassGivenUp,
     /// The round has taken this many of the checkpoint's `freed_bytes` into account.
     Allowance {
         allowed_bytes: u64,
@@ -64,6 +65,7 @@ impl Edit {
                     checkpoint.written_back = Some(*goal);
                 }
             }
+            Some(Finding::PassGivenUp) => checkpoint.unfinished_pass = None,
             Some(Finding::FingerprintedUpTo(end)) => {
                 checkpoint.description.home.iter_mut().for_each(|home| home.adopted.start = *end);
             }

@@ -1,6 +1,6 @@
 //! Which job is due, and its life from the writer and back.
 
-use super::edit::{Edit, merge};
+use super::edit::{Edit, Finding, merge};
 use super::{clean, home};
 use crate::checkpoint::{Checkpoint, Pass, merge_from};
 use crate::error::Result;
@@ -108,14 +108,21 @@ impl Job {
         self.pass.goal
     }
 
-    /// Makes the last checkpoint the goal. What an unfinished pass has done stays done.
-    pub fn begin_new_pass(&mut self) {
-        self.pass = new_pass(&self.view);
+    pub fn resumes_pass(&self) -> bool {
+        self.view.0.checkpoint.unfinished_pass.is_some()
+    }
+
+    /// In place of running it. Once this is committed, the next write-back has the newest goal. What the pass has done stays
+    /// done. No newer version may be written sooner, or a successor that resumes the pass would put older ones over it.
+    pub fn give_up_pass(self) -> Prepared {
+        Prepared {
+            edit: Edit { finding: Some(Finding::PassGivenUp), ..Edit::on_top(&self.view, None) },
+            ticket: self.ticket,
+        }
     }
 
     /// After an error its chore is still due, so wait a while before asking for the next job.
-    pub async fn run(mut self, io: &impl Io) -> Result<Prepared> {
-        self.begin_new_pass();
+    pub async fn run(self, io: &impl Io) -> Result<Prepared> {
         self.run_round(io, |_| Some(usize::MAX)).await
     }
 
