@@ -90,11 +90,17 @@ pub async fn count_unreadable(io: &impl Io, view: &View) -> Result<u64> {
     files.list().await.map(|_| report.unreadable_blocks)
 }
 
-/// Whether the last checkpoint's files have their lengths, and the blocks of the batches since can be read. Unlike
+/// Whether the last checkpoint's files have their lengths. It reads no block.
+pub async fn has_its_files(io: &impl Io, view: &View) -> bool {
+    let named = Named::all(&view.0.checkpoint.layers, &view.0.checkpoint.segments);
+    Named::confirm_all(view.files(io, Purpose::Upkeep), &named).await.is_ok()
+}
+
+/// Whether the view [`has_its_files`], and the blocks of the batches since its checkpoint can be read. Unlike
 /// [`check`], this is quick however large the disk.
 pub async fn is_tail_sound(io: &impl Io, view: &View) -> bool {
     let files = view.files(io, Purpose::Upkeep);
-    if Named::confirm_all(files, &Named::all(&view.0.checkpoint.layers, &view.0.checkpoint.segments)).await.is_err() {
+    if !has_its_files(io, view).await {
         return false;
     }
     let map = Map { sources: view.0.map.batches().cloned().map(Source::Batches).collect(), cache: PageCache::new(0) };

@@ -56,7 +56,7 @@ mod writer;
 
 pub use blocks::within_same_ops;
 pub use changes::changes;
-pub use check::{Report, check, count_unreadable, is_tail_sound};
+pub use check::{Report, check, count_unreadable, has_its_files, is_tail_sound};
 pub use codec::Codec;
 pub use cut::Cut;
 pub use delete::{delete_unneeded, record};

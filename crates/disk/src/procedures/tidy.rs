@@ -11,7 +11,7 @@ use crate::interface::head::Head;
 use crate::runtime::signal::race;
 use crate::state::disk::{Aim, Disk, State};
 use crate::state::marks::needs_write_back;
-use blockpool_store::{View, Writer, delete_unneeded, is_tail_sound};
+use blockpool_store::{View, Writer, delete_unneeded, has_its_files};
 
 /// Fails as soon as anything else changes the head.
 pub(crate) async fn run(disk: &Disk, mut head: Head) -> Result<Head, CommandError> {
@@ -19,7 +19,7 @@ pub(crate) async fn run(disk: &Disk, mut head: Head) -> Result<Head, CommandErro
     disk.change(|state| state.tidier = turn);
     let mut view = array::open(disk, head.base).await?;
     // A new epoch would make the right copy of this folder an old one. A reopen has given that copy up.
-    if !head.starts_afresh() && !is_tail_sound(&Patient(Array::of(disk)), &view).await {
+    if !head.starts_afresh() && !has_its_files(&Patient(Array::of(disk)), &view).await {
         return Err(Trouble::Damaged("some of its files are missing or cut short".into()).into());
     }
     loop {
