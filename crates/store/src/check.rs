@@ -12,7 +12,7 @@ use crate::map::{Map, PageCache, Scan, Source, damaged_copies};
 use crate::named::Named;
 use crate::view::View;
 use blockpool_block::{BlockAddr, BlockRange, FileName};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// A report lists no more ranges than this.
 const LISTED_RANGES: usize = 1000;
@@ -90,20 +90,39 @@ pub async fn count_unreadable(io: &impl Io, view: &View) -> Result<u64> {
     files.list().await.map(|_| report.unreadable_blocks)
 }
 
-/// Whether the last checkpoint's files have their lengths. It reads no block.
+/// Whether the files that the view needs have their lengths. Of each segment since its checkpoint, one block is read.
 pub async fn has_its_files(io: &impl Io, view: &View) -> bool {
-    let named = Named::all(&view.0.checkpoint.layers, &view.0.checkpoint.segments);
-    Named::confirm_all(view.files(io, Purpose::Upkeep), &named).await.is_ok()
+    let files = view.files(io, Purpose::Upkeep);
+    let (map, mut furthest) = (tail_of(view), BTreeMap::new());
+    let mut scan = map.scan(0..view.description().blocks());
+    while let Some(located) = scan.next(files).await {
+        for (slot, extent) in located.into_iter().filter_map(|extent| Some((extent.content.slot()?, extent))) {
+            if furthest.get(&slot.file).is_none_or(|(offset, _)| *offset < slot.offset) {
+                furthest.insert(slot.file, (slot.offset, extent));
+            }
+        }
+    }
+    let mut last = Vec::from_iter(furthest.into_values().map(|(_, extent)| extent));
+    last.sort_by_key(|extent| extent.range.start);
+    has_checkpoints_files(files, view).await && blocks::read(files, None, &last).await.iter().all(|(_, it)| it.is_ok())
 }
 
-/// Whether the view [`has_its_files`], and the blocks of the batches since its checkpoint can be read. Unlike
+async fn has_checkpoints_files(files: Files<'_, impl Io>, view: &View) -> bool {
+    Named::confirm_all(files, &Named::all(&view.0.checkpoint.layers, &view.0.checkpoint.segments)).await.is_ok()
+}
+
+fn tail_of(view: &View) -> Map {
+    Map { sources: view.0.map.batches().cloned().map(Source::Batches).collect(), cache: PageCache::new(0) }
+}
+
+/// Whether the last checkpoint's files have their lengths, and the blocks of the batches since can be read. Unlike
 /// [`check`], this is quick however large the disk.
 pub async fn is_tail_sound(io: &impl Io, view: &View) -> bool {
     let files = view.files(io, Purpose::Upkeep);
-    if !has_its_files(io, view).await {
+    if !has_checkpoints_files(files, view).await {
         return false;
     }
-    let map = Map { sources: view.0.map.batches().cloned().map(Source::Batches).collect(), cache: PageCache::new(0) };
+    let map = tail_of(view);
     let mut scan = map.scan(0..view.description().blocks());
     while let Some(mut located) = scan.next(files).await {
         located.retain(|extent| extent.content.slot().is_some());

@@ -309,7 +309,7 @@ impl Logger<'_> {
     }
 }
 
-async fn run_job(disk: Disk, epoch: Epoch, mut job: Job, rounds: Rounds) {
+async fn run_job(disk: Disk, epoch: Epoch, job: Job, rounds: Rounds) {
     let session = disk.state().owner_of(epoch).and_then(|owner| owner.head.home_writer);
     let result = match job.chore() {
         // Nothing needs it soon, so it takes only idle time, and is given up for a write-back that is awaited (D13).
