@@ -3,11 +3,11 @@
 //! Hosts are given a snapshot's pinned name. So a change that is late, or is sent again, touches no other of that name.
 
 use super::alter::FirstLook;
-use super::folders::{Storage, open_snapshot};
+use super::folders::{CheckedImage, Storage, open_snapshot, unreadable_in_image};
 use super::{IfAttached, Operator};
 use anyhow::{Context, Result, bail, ensure};
-use blockpool_block::DiskRecord;
-use blockpool_store::{Change, Snapshot};
+use blockpool_block::{DiskRecord, Image};
+use blockpool_store::{Change, Description, Snapshot, View};
 use serde::Serialize;
 use std::time::UNIX_EPOCH;
 
@@ -63,16 +63,21 @@ impl Operator {
 
     pub async fn revert_disk(&self, disk: &str, name: &str, if_attached: IfAttached) -> Result<()> {
         let record = self.disk(disk).await?;
-        let unknown = || format!("disk {disk} has no snapshot {name:?}; see `blockpool disk snapshots {disk}`");
         let (head, description) = self.look_up(&record).await?;
-        let (snapshot, first) = (description.snapshot(name).with_context(unknown)?, FirstLook::default());
+        let (snapshot, first) = (snapshot_named(&description, disk, name)?, FirstLook::default());
         self.ensure_unused(&record, &head, if_attached).await.and(first.ensure_no_writer_since(&record, &head))?;
         self.ensure_sound(&record, snapshot).await.with_context(|| format!("disk {disk} is left as it is"))?;
         first.ensure_no_writer_since(&record, &self.head(&record).await?)?;
         self.alter_and_drain(&record, Change::Revert { name: snapshot.pinned_name() }, if_attached).await
     }
 
-    /// A revert discards the disk, so all that the snapshot has written is read first.
+    /// Fails if a revert would refuse the snapshot. It changes nothing, so the disk's VM may still run.
+    pub async fn ensure_can_revert(&self, disk: &str, name: &str) -> Result<()> {
+        let record = self.disk(disk).await?;
+        self.ensure_sound(&record, snapshot_named(&self.look_up(&record).await?.1, disk, name)?).await
+    }
+
+    /// A revert discards the disk, so all that the snapshot needs is read first.
     async fn ensure_sound(&self, disk: &DiskRecord, snapshot: &Snapshot) -> Result<()> {
         let name = &snapshot.name;
         if let Some(image) = &snapshot.origin
@@ -82,13 +87,26 @@ impl Operator {
         }
         let view = open_snapshot(&self.array, disk.id, snapshot).await;
         let view = view.with_context(|| format!("the snapshot {name:?} can't be opened"))?;
-        let unreadable = blockpool_store::count_unreadable(&Storage::of(&self.array), &view).await?;
+        let in_image = self.count_unreadable_in_image(&view).await;
+        let in_image = in_image.with_context(|| format!("the snapshot {name:?} is damaged"))?;
+        let unreadable = in_image + blockpool_store::count_unreadable(&Storage::of(&self.array), &view).await?;
         ensure!(
             unreadable == 0,
             "{unreadable} blocks of the snapshot {name:?} are damaged; `blockpool disk restore` with --snapshot and \
              --skip-bad-blocks makes a new disk of the rest"
         );
         Ok(())
+    }
+
+    /// The damaged blocks of the view's image that it has not overwritten. This reads the whole image.
+    pub(super) async fn count_unreadable_in_image(&self, view: &View) -> Result<u64> {
+        let Some(origin) = &view.description().origin else { return Ok(0) };
+        // The image may have been indexed since.
+        let listed = self.image(&origin.volume.name).await.ok().filter(|listed| listed.id == origin.id);
+        let origin = Image { index: origin.index.or(listed.and_then(|it| it.index)), ..origin.clone() };
+        let storage = Storage::of(&self.array);
+        let bad = CheckedImage::open(&storage, &origin).await?.bad_blocks().await;
+        Ok(unreadable_in_image(&storage, view, &bad).await.iter().map(|range| range.end - range.start).sum())
     }
 
     /// Gives its pinned name.
@@ -126,4 +144,9 @@ impl Operator {
         let unfinished = || format!("disk {0} is changed, but run `blockpool drain {0}`", disk.name);
         self.drain_disk(disk).await.map(drop).with_context(unfinished)
     }
+}
+
+fn snapshot_named<'a>(description: &'a Description, disk: &str, name: &str) -> Result<&'a Snapshot> {
+    let unknown = || format!("disk {disk} has no snapshot {name:?}; see `blockpool disk snapshots {disk}`");
+    description.snapshot(name).with_context(unknown)
 }
