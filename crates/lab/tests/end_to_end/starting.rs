@@ -116,10 +116,10 @@ fn a_host_whose_clock_says_1970_starts_and_serves() {
     cluster.ok("disk create vm --size 1MiB");
     let same = configuration(&cluster, "same", |_| {});
     cluster.kill(Node::Host(0)).unwrap();
-    // The `faketime` command would leave the daemon behind when it is killed, so only its library is borrowed.
-    let library = tool("faketime").args(["-m", "now", "printenv", "LD_PRELOAD"]).succeeds();
+    // Not the `faketime` command, which fails if a killed process with its pid has left a semaphore behind.
+    let library = "/usr/$LIB/faketime/libfaketimeMT.so.1";
     let in_1970 = |command: &mut Command| {
-        command.env("LD_PRELOAD", library.trim()).env("FAKETIME", "@1970-01-01 00:00:01").env("TZ", "UTC");
+        command.env("LD_PRELOAD", library).env("FAKETIME", "@1970-01-01 00:00:01").env("TZ", "UTC");
         command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").env("FAKETIME_FORCE_MONOTONIC_FIX", "0").start()
     };
     assert_eq!(in_1970(Command::new("date").arg("+%Y")).succeeds(), "1970\n");

@@ -25,8 +25,7 @@ fn a_stream_is_written_once(backend: Backend) {
     let mut most_reads = 0.0;
     for (seed, disk) in [(1, "clone"), (2, "blank")] {
         let (content, before) = (random_bytes(seed, STREAM_BYTES), spent());
-        cluster.write(0, disk, 0, &content);
-        cluster.ok(&format!("drain {disk}"));
+        write_and_drain(&cluster, disk, 0, &content);
         let after = spent();
         let [ops, reads] = [0, 2].map(|index| (after[index] - before[index]) / (STREAM_BYTES / OP_BYTES) as f64);
         let bytes = (after[1] - before[1]) / STREAM_BYTES as f64;
@@ -68,12 +67,20 @@ fn a_disk_that_mkfs_has_trimmed_takes_only_the_space_of_its_data() {
         // The file system has nothing of its own in the disk's second half.
         let mut content = cluster.content(&cluster.uri(0, "vm"));
         let data = random_bytes(1, 16 * MIB);
-        cluster.write(0, "vm", 96 * MIB, &data);
+        write_and_drain(&cluster, "vm", 96 * MIB, &data);
         content[96 * MIB..][..data.len()].copy_from_slice(&data);
         cluster.assert_holds(1, "vm", &content);
         wait_until("it is that small", || bytes_taken(&cluster, "vm") < data.len() + 2 * MIB);
         tool("e2fsck").args(["-fn", &cluster.file("stored.raw", &cluster.stored("vm"))]).succeeds();
     }
+}
+
+/// The drain comes before the detach, whose new epoch would store an unfinished batch a second time.
+fn write_and_drain(cluster: &Cluster, disk: &str, offset: usize, data: &[u8]) {
+    let mut guest = cluster.start_guest(0, disk);
+    guest.write(offset, data);
+    cluster.ok(&format!("drain {disk}"));
+    cluster.stop_guest(guest, disk);
 }
 
 /// Runs `mkfs.ext4` through host 0, and gives what it printed.
