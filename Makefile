@@ -2,8 +2,9 @@
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 export PATH := $(PATH):$(TARGET)/tools/bin
+SCRIPTS_OUTSIDE_CI := cargo build --workspace --all-targets && cargo nextest run --workspace --run-ignored only --test-threads 6 -E
 
-.PHONY: build demo test quick check check-libvirt scoreboard scoreboard-update lint bench deny deb guest
+.PHONY: build demo test quick check check-libvirt check-more scoreboard scoreboard-update lint bench deny deb guest
 
 # Leaves blockpool and blockpool-lab in target/release.
 build:
@@ -31,9 +32,15 @@ check: build
 	BLOCKPOOL_BIN=$(TARGET)/release check/run --seed $(SEED)
 
 # Migrations, saves and restores under real libvirt and QEMU: see docs/libvirt.md. Needs root.
-check-libvirt: build
-	@scripts/install-tools test
+check-libvirt: build guest
 	BLOCKPOOL_BIN=$(TARGET)/release check/libvirt/run
+	$(SCRIPTS_OUTSIDE_CI) 'binary(known_issues) & test(/^libvirt::/)'
+
+# The other scripts of known bugs that CI leaves out. Some upgrade a site of 0.2.0. Needs root.
+check-more: guest
+	mkdir -p $(TARGET)/0.2.0 && git archive d766f73 | tar -x -C $(TARGET)/0.2.0
+	cd $(TARGET)/0.2.0 && cargo build --release --target-dir target -p blockpool
+	export BLOCKPOOL_OLD=$(TARGET)/0.2.0/target/release && $(SCRIPTS_OUTSIDE_CI) 'binary(known_issues) - test(/^libvirt::/)'
 
 # Plays the lab's loads in virtual time, and fails if a figure is far from the one in docs/scoreboard.md.
 scoreboard:

@@ -13,7 +13,7 @@ use std::process::{Command, Stdio};
 use std::sync::RwLock;
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/known_issues");
-const PAGE: &str = include_str!("../../../../docs/known-issues.md");
+const PAGE: &str = include_str!("../../../../README.md");
 /// These judge how long something takes, so no other script runs beside them.
 const TIMED: [&str; 2] = ["handover-waits-for-notices", "forwarded-read-starves"];
 
@@ -26,16 +26,30 @@ enum Bug {
 
 /// Each test's script, what it needs, and the state of its bug.
 macro_rules! scripts {
-    ($($name:ident, $needs:expr, $bug:expr;)*) => {
+    ($($(#[$attribute:meta])* $name:ident, $needs:expr, $bug:expr;)*) => {
         pub(crate) const SCRIPTS: &[(&str, Bug)] = &[$((stringify!($name), $bug)),*];
-        $(#[test] fn $name() { play(&stringify!($name).replace('_', "-"), &$needs, $bug) })*
+        $(#[test] $(#[$attribute])* fn $name() { play(&stringify!($name).replace('_', "-"), &$needs, $bug) })*
     };
 }
 
 mod clients;
+mod fingerprints;
+mod going_back;
+mod in_use;
+mod libvirt;
+mod lone_bugs;
 mod names;
 mod operating;
+mod proofs;
+mod proxmox;
+mod queues;
+mod repairs;
+mod site;
+mod stale_connections;
 mod stored;
+mod succession;
+mod troubles;
+mod upkeep;
 mod without_etcd;
 
 fn play(script: &str, needs: &[Ability], bug: Bug) {
@@ -59,7 +73,7 @@ fn play(script: &str, needs: &[Ability], bug: Bug) {
     let Open(symptom) = bug else { return assert!(status.success(), "{script} fails ({status}):\n{said}") };
     assert!(
         !status.success(),
-        "{script} passes now, so mark it as fixed and take it out of docs/known-issues.md:\n{said}"
+        "{script} passes now, so mark it as fixed and take it out of the README's known issues:\n{said}"
     );
     let mut grep = Command::new("sh");
     let has_symptom =
@@ -74,12 +88,32 @@ fn a_script_harms_no_lab_that_runs_beside_it() {
 
 #[test]
 fn every_script_is_run_and_those_of_open_bugs_are_listed() {
-    let topics = [clients::SCRIPTS, names::SCRIPTS, operating::SCRIPTS, stored::SCRIPTS, without_etcd::SCRIPTS];
+    let topics = [
+        clients::SCRIPTS,
+        fingerprints::SCRIPTS,
+        going_back::SCRIPTS,
+        in_use::SCRIPTS,
+        libvirt::SCRIPTS,
+        lone_bugs::SCRIPTS,
+        names::SCRIPTS,
+        operating::SCRIPTS,
+        proofs::SCRIPTS,
+        proxmox::SCRIPTS,
+        queues::SCRIPTS,
+        repairs::SCRIPTS,
+        site::SCRIPTS,
+        stale_connections::SCRIPTS,
+        stored::SCRIPTS,
+        succession::SCRIPTS,
+        troubles::SCRIPTS,
+        upkeep::SCRIPTS,
+        without_etcd::SCRIPTS,
+    ];
     let names = std::fs::read_dir(FOLDER).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
     for script in names.filter(|name| !name.contains('.')) {
         let row = topics.into_iter().flatten().find(|(name, _)| *name == script.replace('-', "_"));
         let (_, bug) = row.unwrap_or_else(|| panic!("no test runs {script}"));
         let is_listed = PAGE.contains(&format!("known_issues/{script})"));
-        assert_eq!(is_listed, *bug != Fixed, "whether docs/known-issues.md has {script}");
+        assert_eq!(is_listed, *bug != Fixed, "whether the README lists {script}");
     }
 }

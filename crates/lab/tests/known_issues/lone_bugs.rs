@@ -1,0 +1,32 @@
+//! Bugs that share their cause with no other.
+
+use super::*;
+
+scripts! {
+    any_user_reads_guests_disks, [Root], Open("blocks of the guest's 16 that the user");
+    handover_overwrites_running_source, [], Open("bytes that the source has flushed since");
+    small_damage_costs_later_batches, [], Open("KiB of damage, which held no data, have");
+    idle_disks_garbage_keeps_array_full, [LoopDevices], Open("busy can't be drained for lack of room");
+    odd_resize_stops_luns_write_back, [LoopDevices], Open("no drain succeeds after the resize");
+    backup_hangs_while_etcd_is_down, [], Open("with etcd down, the backup's read gives");
+    lost_last_segment_blocks_reopen, [], Open("one lost segment makes every reopen fail");
+    lost_path_pins_durable_flush_vm, [Qemu, Fuse], Open("the migration has not ended after a minute");
+    overtaken_recover_never_ends, [], Open("looks at the marker still runs 60 s after");
+    lone_host_cannot_reopen_plain_disk, [], Open("the reopen fails");
+    lost_index_hangs_all_clones, [], Open("a clone's first read, after 60 s");
+    restored_array_lacks_session_to_fence, [], Open("the disk can't be reopened although its");
+    idle_vm_never_frees_trimmed_space, [], Open("two minutes after a drain, a disk with no");
+    parallel_restores_abort_each_other, [], Open("of 8 disks are restored");
+    readers_of_closed_disks_flood_etcd, [], Open("requests to etcd, and");
+    second_restore_in_place_is_refused, [], Open("second restore is refused");
+    sound_compressed_images_are_refused, [], Open("sound files are refused as unreadable");
+    crowd_of_guests_is_hung_up_on, [], Open("honest clients that were hung up on");
+    interrupted_clone_pins_template, [], Open("Proxmox lists no clone, but can't free the");
+    torn_batch_stops_cleaning_for_good, [], Open("after three looks for neglected disks, 1");
+    destination_is_answered_without_peer, [], Open("a write that was sent after the peer's");
+    fence_passes_writing_host_on_slow_array, [Fuse], Open("the fence succeeded, although host-0's");
+    lost_image_ruins_whole_plain_clone, [], Open("the volume has every block, but the disk");
+    old_array_frees_pruned_names, [], Open("vm1 was given to a new disk without");
+    power_cut_in_checkpoint_fails_check, [Fuse], Open("the array has lost nothing, but the check");
+    recover_warns_of_deleted_image, [], Open("has no usable manifest");
+}
