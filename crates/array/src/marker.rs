@@ -13,7 +13,9 @@ use std::path::Path;
 /// The version of everything that identifies volumes on the array, and of early markers.
 const FORMAT_VERSION: u32 = 1;
 /// The content is as in version 1. The number stops the programs that store disks in another way (D14).
-const MARKER_VERSION: u32 = 3;
+const MARKER_VERSION: u32 = 4;
+/// From this version on, a disk is a folder.
+const FOLDERS_VERSION: u32 = 3;
 pub(crate) const PATH: &str = ".blockpool/marker";
 const MARKER_VERSIONS: RangeInclusive<u32> = FORMAT_VERSION..=MARKER_VERSION;
 
@@ -69,6 +71,10 @@ impl MarkerFile {
         version_of(&self.bytes) == Some(MARKER_VERSION)
     }
 
+    pub fn is_for_folders(&self) -> bool {
+        version_of(&self.bytes) >= Some(FOLDERS_VERSION)
+    }
+
     /// Gives it the present version. That changes one byte in place, so it can't be torn.
     pub fn raise(&self) -> io::Result<()> {
         const _: () = assert!(MARKER_VERSION < 10);
@@ -79,10 +85,13 @@ impl MarkerFile {
 }
 
 pub(crate) fn decode(bytes: &[u8]) -> Result<ClusterId, Error> {
-    let is_old = "the array has the format of blockpool 0.2.0; drain and stop that, and run `blockpool upgrade` \
-                  (docs/upgrading.md)";
     let cluster = decode_any(bytes)?;
-    if version_of(bytes) == Some(MARKER_VERSION) { Ok(cluster) } else { Err(Error::NoMarker(is_old.into())) }
+    let step = match version_of(bytes) {
+        Some(MARKER_VERSION) => return Ok(cluster),
+        Some(FOLDERS_VERSION) => "a preview of blockpool 0.3.0; stop that on every host",
+        _ => "blockpool 0.2.0; drain and stop that",
+    };
+    Err(Error::NoMarker(format!("the array has the format of {step}, and run `blockpool upgrade` (docs/upgrading.md)")))
 }
 
 fn decode_any(bytes: &[u8]) -> Result<ClusterId, Error> {

@@ -45,7 +45,7 @@ pub use interface::client::{Aspect, ConnectionId, Export, Reply, Request, Reques
 pub use interface::command::{Command, CommandError, Outcome, Prospect, Trouble};
 pub use interface::config::{Config, USUAL_LOG_INTERVAL};
 pub use interface::etcd::{EtcdOp, EtcdReply, Witness};
-pub use interface::head::{BadHead, Head, MAX_REPLICAS, Switches, Tenure};
+pub use interface::head::{BadHead, Head, HeadFormat, MAX_REPLICAS, MarkChange, Switches, Tenure, VmMarks};
 pub use interface::message::{self, Message};
 pub use interface::output::{Output, Work};
 pub use interface::status::{DiskStatus, LogStatus, Role, Stats, Throttled};

@@ -27,7 +27,7 @@ pub fn head(input: &[u8]) {
         let position = checked_position(base);
         base.copy_from_slice(&position.to_bytes());
     }
-    for name in [String::from_utf8_lossy(input).into(), head_name(&fields)] {
+    for name in [String::from_utf8_lossy(input).into(), head_name(1, &fields), head_name(2, input)] {
         if let Ok(head) = Head::try_from(HeadName::clone(&name)) {
             assert_eq!(head.name(), name);
             assert_eq!(head.holders().count(), head.peers().len() + usize::from(head.owner().is_some()));
@@ -35,9 +35,9 @@ pub fn head(input: &[u8]) {
     }
 }
 
-fn head_name(fields: &[u8]) -> HeadName {
+fn head_name(format: u8, fields: &[u8]) -> HeadName {
     let check = blake3::hash(&[&7u32.to_be_bytes(), fields].concat());
-    format!("h1-0000000007-{}", URL_SAFE_NO_PAD.encode([fields, &check.as_bytes()[..4]].concat())).into()
+    format!("h{format}-0000000007-{}", URL_SAFE_NO_PAD.encode([fields, &check.as_bytes()[..4]].concat())).into()
 }
 
 /// The input is the body of the header that follows a checkpoint. It is also tried as the rest of that segment, and as a
@@ -158,7 +158,7 @@ mod tests {
         for mut fields in samples::head() {
             let base = checked_position(&fields[BASE_AT..]).to_bytes();
             fields[BASE_AT..][..base.len()].copy_from_slice(&base);
-            Head::try_from(head_name(&fields)).unwrap();
+            Head::try_from(head_name(1, &fields)).unwrap();
         }
         samples::map_page().iter().for_each(|sample| assert_eq!(with_root(sample), Ok(1)));
         assert_eq!(

@@ -29,6 +29,8 @@ pub(crate) const FIRST_RESCUE_NUMBER: u32 = 0xf000_0000;
 
 impl Position {
     pub const BYTES: usize = 32;
+    /// So many of those come before the check.
+    pub const FIELD_BYTES: usize = 30;
 
     /// The epoch that wrote it.
     pub fn epoch(&self) -> Epoch {
@@ -54,14 +56,18 @@ impl Position {
 
     /// None if the bytes fail their check.
     pub fn from_bytes(bytes: &[u8; Position::BYTES]) -> Option<Position> {
-        let position = Position {
+        Some(Position::from_fields(&field(bytes, 0))).filter(|position| position.to_bytes() == *bytes)
+    }
+
+    /// For a record that has a check of its own.
+    pub fn from_fields(bytes: &[u8; Position::FIELD_BYTES]) -> Position {
+        Position {
             epoch: Epoch { number: u32::from_be_bytes(field(bytes, 0)), nonce: u64::from_be_bytes(field(bytes, 4)) },
             segment: u32::from_be_bytes(field(bytes, 12)),
             first_block: u32::from_be_bytes(field(bytes, 16)),
             blocks: u16::from_be_bytes(field(bytes, 20)),
             digest: field(bytes, 22),
-        };
-        (position.to_bytes() == *bytes).then_some(position)
+        }
     }
 
     /// Where its batch lies in its segment.

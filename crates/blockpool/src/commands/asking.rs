@@ -101,7 +101,7 @@ impl Operator {
         }
         // Detaching a token that the disk never had only looks at the head (A6). Unlike `LookUp` it needs no holder.
         let change = AttachmentChange::Detach(Token(rand::random()));
-        self.order(disk, Command::ChangeAttachments { change, seen: 0 }).await
+        self.order(disk, Command::ChangeAttachments { change, marks: Default::default(), seen: 0 }).await
     }
 }
 

@@ -7,7 +7,7 @@ use super::Operator;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_block::{Attachment, AttachmentChange, Refusal, Token};
 use blockpool_cluster::etcd::EtcdError;
-use blockpool_disk::{Command, CommandError, Head};
+use blockpool_disk::{Command, CommandError, Head, MarkChange};
 use blockpool_nbd::{Address, Uri};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,8 @@ pub struct AttachOptions {
     pub multi_conn: bool,
     /// Goes ahead although an earlier attachment has a client.
     pub force: bool,
+    /// Made by the same rename.
+    pub marks: MarkChange,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -96,7 +98,13 @@ impl Operator {
             {
                 bail!("disk {disk} is in use on {user}; stop its client first, or take the disk from it with --force");
             }
-            match self.command(&record, Command::ChangeAttachments { change, seen: head.attachments_since }).await? {
+            match self
+                .command(
+                    &record,
+                    Command::ChangeAttachments { change, marks: options.marks, seen: head.attachments_since },
+                )
+                .await?
+            {
                 Ok(_) => break token,
                 Err(CommandError::Refused(refusal)) => bail!("can't attach disk {disk}: {}", explain(disk, refusal)),
                 Err(CommandError::Deleted) => bail!("disk {disk} has just been deleted"),
@@ -134,6 +142,22 @@ impl Operator {
         self.revoke(disk, change).await
     }
 
+    /// Changes the marks as `decide` says of the newest head, and asks it again if they or the attachments change meanwhile.
+    /// The same rename detaches the token, if one is given.
+    pub async fn mark(&self, disk: &str, detach: Option<Token>, decide: impl Fn(&Head) -> MarkChange) -> Result<()> {
+        let record = self.disk(disk).await?;
+        // Detaching a token that the disk never had does nothing (A6).
+        let change = AttachmentChange::Detach(detach.unwrap_or_else(|| Token(rand::random())));
+        loop {
+            let head = self.head(&record).await?;
+            let (marks, seen) = (decide(&head), head.attachments_since);
+            match self.command(&record, Command::ChangeAttachments { change, marks, seen }).await? {
+                Err(CommandError::Overtaken) => {}
+                verdict => return verdict.map(drop).with_context(|| format!("can't mark disk {disk}")),
+            }
+        }
+    }
+
     /// A host is asked even if etcd shows the change, since the array's head may be ahead of etcd's.
     async fn revoke(&self, disk: &str, change: AttachmentChange) -> Result<()> {
         let record = match self.disk(disk).await {
@@ -143,7 +167,7 @@ impl Operator {
             Err(error) => return Err(error),
         };
         // `seen` matters only to a change that adds a token.
-        match self.command(&record, Command::ChangeAttachments { change, seen: 0 }).await? {
+        match self.command(&record, Command::ChangeAttachments { change, marks: Default::default(), seen: 0 }).await? {
             Ok(_) | Err(CommandError::Deleted) => Ok(()),
             Err(error) => bail!("a host has refused to change the attachments of disk {disk}: {error}"),
         }

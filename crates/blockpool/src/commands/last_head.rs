@@ -66,7 +66,7 @@ impl Operator {
     /// has changed meanwhile.
     pub(super) async fn renew_head(&self, disk: DiskId, head: &Head) -> Result<Option<Head>> {
         assert_eq!(head.tenure, Tenure::Closed);
-        let next = Head { epoch: next_epoch(head, None)?, ..head.clone() };
+        let next = head.renewed(next_epoch(head, None)?);
         Ok(self.replace_head(disk, Some(head), next.clone()).await?.then_some(next))
     }
 

@@ -5,18 +5,19 @@ use super::folders::{Storage, open_closed};
 use super::last_head::next_epoch;
 use anyhow::Result;
 use blockpool_block::{AttachmentChange, DiskRecord};
-use blockpool_disk::{Command, Head, Tenure, Witness};
+use blockpool_disk::{Command, Head, MarkChange, Tenure, Witness};
 
 impl Operator {
     /// Gives the head under which the command is done. None if that takes a host, or the head has changed meanwhile.
     pub(super) async fn without_host(&self, disk: &DiskRecord, command: &Command) -> Result<Option<Head>> {
         use AttachmentChange::{Detach, HandoverFrom, HandoverTo, Retire};
-        let change = match *command {
+        let (change, marks, seen) = match *command {
             Command::ChangeAttachments {
                 change: it @ (Detach(_) | Retire(_) | HandoverFrom(_) | HandoverTo(_)),
-                ..
-            } => Some(it),
-            Command::Drain => None,
+                marks,
+                seen,
+            } => (Some(it), marks, seen),
+            Command::Drain => (None, MarkChange::NONE, 0),
             _ => return Ok(None),
         };
         let Some(head) = self.heads_of(disk.id).await?.current().cloned() else { return Ok(None) };
@@ -25,23 +26,30 @@ impl Operator {
             return Ok(None);
         }
         let attachments = change.map_or(Ok(head.attachments), |change| head.attachments.after(change))?;
-        if change.is_some() && attachments == head.attachments {
+        let marks = head.marks.after(marks);
+        if marks != head.marks && seen != head.attachments_since {
+            return Ok(None);
+        }
+        let is_unchanged = (attachments, marks) == (head.attachments, head.marks);
+        if change.is_some() && is_unchanged {
             return Ok(Some(head));
         }
         // S6, from a closed head or a rescue file.
         let mut next = match head.tenure {
             Tenure::Deleted => return Ok(None),
-            Tenure::Closed => Head { attachments, ..head.clone() },
-            Tenure::Open { .. } => match blockpool_store::find_rescue(&Storage::of(&self.array), disk.id, head.epoch)
-                .await?
-            {
-                Some(base) => Head { attachments, base, tenure: Tenure::Closed, needs_upkeep: true, ..head.clone() },
-                None => return Ok(None),
-            },
+            Tenure::Closed => Head { attachments, marks, ..head.clone() },
+            Tenure::Open { .. } => {
+                match blockpool_store::find_rescue(&Storage::of(&self.array), disk.id, head.epoch).await? {
+                    Some(base) => {
+                        Head { attachments, marks, base, tenure: Tenure::Closed, needs_upkeep: true, ..head.clone() }
+                    }
+                    None => return Ok(None),
+                }
+            }
         };
         if next != head {
-            next.epoch = next_epoch(&head, None)?;
-            if attachments != head.attachments {
+            next = next.renewed(next_epoch(&head, None)?);
+            if !is_unchanged {
                 next.attachments_since = next.epoch.number;
             }
             if !self.replace_head(disk.id, Some(&head), next.clone()).await? {

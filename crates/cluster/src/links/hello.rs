@@ -132,14 +132,15 @@ pub async fn answer(tls: Arc<ServerConfig>, socket: TcpStream, me: Incarnation) 
 
 fn judge(hello: &Hello, me: Incarnation, holds: impl Fn(CertRole) -> bool) -> Welcome {
     match hello.purpose {
-        CallFor::Operator if holds(CertRole::Operator) || holds(CertRole::Host) => Ok(()),
-        CallFor::Operator => Err("the certificate is neither an operator's nor a host's".into()),
+        CallFor::Operator if !holds(CertRole::Operator) && !holds(CertRole::Host) => {
+            Err("the certificate is neither an operator's nor a host's".into())
+        }
         CallFor::Link { .. } if !holds(CertRole::Host) => Err("the certificate is not a host's".into()),
-        CallFor::Link { .. } if hello.version != PROTOCOL_VERSION => {
+        _ if hello.version != PROTOCOL_VERSION => {
             Err(format!("this host speaks protocol version {PROTOCOL_VERSION}, not {}", hello.version))
         }
         CallFor::Link { from, to, .. } if to != me || from == me => Err(format!("this is {me:?}, not {to:?}")),
-        CallFor::Link { .. } => Ok(()),
+        CallFor::Link { .. } | CallFor::Operator => Ok(()),
     }
 }
 

@@ -89,9 +89,9 @@ pub(crate) fn handle_question(table: &mut Table, from: Incarnation, tag: u64, lo
             let found = async { Answer::Found(queries::as_owner(disk, log.epoch, &query).await) };
             race(found, disk.until(|state| moved(state.head()?))).await
         }),
-        (Some(disk), Question::ChangeAttachments { change, seen }) => {
+        (Some(disk), Question::ChangeAttachments { change, marks, seen }) => {
             answer_as_owner(disk, from, tag, log, async move |disk| {
-                Answer::Changed(Box::new(commands::insist(disk, Aim::Attach { change, seen }).await))
+                Answer::Changed(Box::new(commands::insist(disk, Aim::Attach { change, marks, seen }).await))
             })
         }
     };

@@ -1,6 +1,6 @@
 //! What operators and the daemon ask of a disk.
 
-use super::head::{Head, Switches};
+use super::head::{Head, MarkChange, Switches};
 use blockpool_block::{AttachmentChange, Incarnation, Refusal, SessionId};
 use blockpool_store::{Change, Description, Position};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,8 @@ pub enum Command {
     Create(Description),
     /// Gives `Done` once no write of a removed token can land any more. `seen` is the [`Head::attachments_since`]
     /// that the caller has read: a change that adds a token fails if that is out of date, so repeating it is safe.
-    ChangeAttachments { change: AttachmentChange, seen: u32 },
+    /// So does one that changes a mark. The same rename changes both.
+    ChangeAttachments { change: AttachmentChange, marks: MarkChange, seen: u32 },
     /// Gives `Done` once they hold for every answer from now on. What was acknowledged before needs a `Drain`. `seen`
     /// is the number of the epoch that the caller has read. In a later one this fails, so a late command does nothing.
     Switch { switches: Switches, seen: u32 },

@@ -1,6 +1,6 @@
 //! A disk's head, and its name on the array.
 //!
-//! The name is `h1-`, the epoch's number in ten digits, a dash, and 150 bytes in URL-safe Base64. Numbers are
+//! The name is `h2-`, the epoch's number in ten digits, a dash, and 150 bytes in URL-safe Base64. Numbers are
 //! big-endian, and what is absent is zeros.
 //!
 //! | bytes | field |
@@ -8,13 +8,21 @@
 //! | 8 | the epoch's nonce |
 //! | 1 | the number of holders, or 255 for a deleted disk |
 //! | 5 × 8 | the holders: host and run |
-//! | 32 | the base |
-//! | 2 × 21 | the current and the incoming attachment: flags (1 present, 2 named, 4 multi-conn), token, host, name |
-//! | 9 | the last writer: present, token |
-//! | 4 | the number of the epoch that last changed the attachments |
-//! | 9 | the home writer: present, session |
-//! | 1 | flags: 1 durable flush, 2 write-through, 4 needs upkeep, 8 undoes strays, 16 auto-reset |
+//! | 30 | the base, without its check |
+//! | 3 | flags, from the lowest bit: see below |
+//! | 2 × 20 | the current and the incoming attachment: token, host, name |
+//! | 8 | the last writer's token |
+//! | 4 | the number of the epoch that last changed the attachments or the VM's marks |
+//! | 8 | the home writer's session |
+//! | 4 | the number of the epoch of the last reset, revert or reopen |
 //! | 4 | the start of the BLAKE3 hash of the epoch's number and all the above |
+//!
+//! The first byte of flags has durable flush, write-through, needs upkeep, undoes strays, auto-reset, used, saved and
+//! overlaid. The second has present, named and multi-conn for each attachment, and then whether there is a last writer
+//! and a home writer. The third is spare.
+//!
+//! An `h1-` name is as long, so that it can be renamed on a full array. Its base has its check. Each attachment, the last
+//! writer and the home writer follow a byte with their own flags. The first five flags take the place of the last epoch.
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
@@ -26,7 +34,6 @@ use serde::{Deserialize, Serialize};
 /// A head has room for the owner and this many peers (D9).
 pub const MAX_REPLICAS: usize = 4;
 
-const PREFIX: &str = "h1-";
 const FIELD_BYTES: usize = 146;
 const CHECK_BYTES: usize = 4;
 const DELETED: u8 = 255;
@@ -39,8 +46,12 @@ pub struct Head {
     /// The position at which the epoch starts.
     pub base: Position,
     pub attachments: Attachments,
-    /// The number of the epoch that last changed them.
+    pub marks: VmMarks,
+    /// The number of the epoch that last changed the attachments or the marks.
     pub attachments_since: u32,
+    /// The number of the epoch that made the disk, or began its last reset, revert or reopen. A connection or a command
+    /// from before that was about other content (D16).
+    pub content_since: u32,
     /// The only session that may write a plain disk's home volume (S13).
     pub home_writer: Option<SessionId>,
     pub switches: Switches,
@@ -48,6 +59,52 @@ pub struct Head {
     pub needs_upkeep: bool,
     /// Its log may still hold what takes given-up writes off the home volume, so a reopen must make that again (D4).
     pub undoes_strays: bool,
+    pub format: HeadFormat,
+}
+
+/// A head is renamed by its name, so it keeps the format in which it was found. New heads have the second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HeadFormat {
+    First = 1,
+    Second = 2,
+}
+
+/// What VMs' managers know of a disk's content. Commands decide by it when to reset the disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VmMarks {
+    /// A VM may have run on it since the last reset or revert that has counted.
+    pub used: bool,
+    /// A VM's saved memory needs it as it is. A reset, a revert or a reopen ends that.
+    pub saved: bool,
+    /// An overlay needs it as it is.
+    pub overlaid: bool,
+}
+
+/// A mark with None stays as it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MarkChange {
+    pub used: Option<bool>,
+    pub saved: Option<bool>,
+    pub overlaid: Option<bool>,
+}
+
+impl MarkChange {
+    pub const NONE: MarkChange = MarkChange { used: None, saved: None, overlaid: None };
+}
+
+impl VmMarks {
+    /// Whether something needs the content as it is.
+    pub fn is_kept(self) -> bool {
+        self.saved || self.overlaid
+    }
+
+    pub fn after(self, change: MarkChange) -> VmMarks {
+        VmMarks {
+            used: change.used.unwrap_or(self.used),
+            saved: change.saved.unwrap_or(self.saved),
+            overlaid: change.overlaid.unwrap_or(self.overlaid),
+        }
+    }
 }
 
 /// What an answer to a write or a flush says. With both off, a write is answered once it is committed, and a flush at
@@ -89,18 +146,26 @@ impl Head {
 
     /// That of a new disk.
     pub fn first(epoch: Epoch, base: Position) -> Head {
-        let (attachments, home_writer, switches, needs_upkeep, undoes_strays) = Default::default();
+        let (attachments, marks, home_writer, switches, needs_upkeep, undoes_strays) = Default::default();
         Head {
             epoch,
             tenure: Tenure::Closed,
             base,
             attachments,
+            marks,
             attachments_since: epoch.number,
+            content_since: epoch.number,
             home_writer,
             switches,
             needs_upkeep,
             undoes_strays,
+            format: HeadFormat::Second,
         }
+    }
+
+    /// A successor that says the same.
+    pub fn renewed(&self, epoch: Epoch) -> Head {
+        Head { epoch, format: HeadFormat::Second, ..self.clone() }
     }
 
     pub fn owner(&self) -> Option<Incarnation> {
@@ -132,7 +197,7 @@ impl Head {
 
     /// Whether its epoch has ended all tokens for good, as a reopen's does.
     pub(crate) fn starts_afresh(&self) -> bool {
-        self.attachments_since == self.epoch.number && self.attachments == Attachments::default()
+        self.content_since == self.epoch.number
     }
 
     pub fn name(&self) -> HeadName {
@@ -142,24 +207,97 @@ impl Head {
         bytes.put_u8(if self.tenure == Tenure::Deleted { DELETED } else { self.holders().count() as u8 });
         let holders = self.holders().map(|holder| u64::from(holder.host.0) << 32 | u64::from(holder.run));
         holders.chain(std::iter::repeat(0)).take(1 + MAX_REPLICAS).for_each(|holder| bytes.put_u64(holder));
-        bytes.put_slice(&self.base.to_bytes());
-        put_attachment(&mut bytes, self.attachments.current);
-        put_attachment(&mut bytes, self.attachments.incoming);
-        put_optional(&mut bytes, self.attachments.last_writer.map(|token| token.0));
-        bytes.put_u32(self.attachments_since);
-        put_optional(&mut bytes, self.home_writer.map(|session| session.0));
-        let Switches { durable_flush, write_through, auto_reset } = self.switches;
-        let flags = [durable_flush, write_through, self.needs_upkeep, self.undoes_strays, auto_reset];
-        bytes.put_u8(flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag)));
+        match self.format {
+            HeadFormat::First => self.put_first_format(&mut bytes),
+            HeadFormat::Second => self.put_second_format(&mut bytes),
+        }
         let check = blake3::hash(&bytes);
         bytes.put_slice(&check.as_bytes()[..CHECK_BYTES]);
-        let name = format!("{PREFIX}{:010}-{}", self.epoch.number, URL_SAFE_NO_PAD.encode(&bytes[size_of::<u32>()..]));
+        let fields = URL_SAFE_NO_PAD.encode(&bytes[size_of::<u32>()..]);
+        let name = format!("h{}-{:010}-{fields}", self.format as u8, self.epoch.number);
         assert_eq!(name.len(), Head::NAME_BYTES);
         name.into()
     }
 
+    fn put_second_format(&self, bytes: &mut Vec<u8>) {
+        let Attachments { current, incoming, last_writer } = self.attachments;
+        let writers = pack([last_writer.is_some(), self.home_writer.is_some()]);
+        bytes.put_slice(&self.base.to_bytes()[..Position::FIELD_BYTES]);
+        bytes.put_u8(self.flags() | pack([self.marks.used, self.marks.saved, self.marks.overlaid]) << 5);
+        bytes.put_u8(flags_of(current) | flags_of(incoming) << 3 | writers << 6);
+        bytes.put_u8(0);
+        put_attachment(bytes, current);
+        put_attachment(bytes, incoming);
+        bytes.put_u64(last_writer.map_or(0, |token| token.0));
+        bytes.put_u32(self.attachments_since);
+        bytes.put_u64(self.home_writer.map_or(0, |session| session.0));
+        bytes.put_u32(self.content_since);
+    }
+
+    fn get_second_format(epoch: Epoch, bytes: &mut &[u8]) -> Head {
+        let mut base = [0; Position::FIELD_BYTES];
+        bytes.copy_to_slice(&mut base);
+        let (flags, present, _spare) = (bytes.get_u8(), bytes.get_u8(), bytes.get_u8());
+        let ([used, saved, overlaid], [has_last_writer, has_home_writer]) = (unpack(flags >> 5), unpack(present >> 6));
+        let (current, incoming) = (get_attachment(present, bytes), get_attachment(present >> 3, bytes));
+        let last_writer = has_last_writer.then_some(Token(bytes.get_u64()));
+        Head {
+            attachments: Attachments { current, incoming, last_writer },
+            marks: VmMarks { used, saved, overlaid },
+            attachments_since: bytes.get_u32(),
+            home_writer: has_home_writer.then_some(SessionId(bytes.get_u64())),
+            content_since: bytes.get_u32(),
+            ..Head::first(epoch, Position::from_fields(&base)).with_flags(flags)
+        }
+    }
+
+    fn put_first_format(&self, bytes: &mut Vec<u8>) {
+        bytes.put_slice(&self.base.to_bytes());
+        for attachment in [self.attachments.current, self.attachments.incoming] {
+            bytes.put_u8(flags_of(attachment));
+            put_attachment(bytes, attachment);
+        }
+        put_optional(bytes, self.attachments.last_writer.map(|token| token.0));
+        bytes.put_u32(self.attachments_since);
+        put_optional(bytes, self.home_writer.map(|session| session.0));
+        bytes.put_u8(self.flags());
+    }
+
+    /// It has no marks, so each is set wherever it may be true. A shutdown would have reset a disk with auto-reset, so one
+    /// that was only detached may have a saved VM.
+    fn get_first_format(epoch: Epoch, bytes: &mut &[u8]) -> Option<Head> {
+        let mut base = [0; Position::BYTES];
+        bytes.copy_to_slice(&mut base);
+        let [current, incoming] = [(); 2].map(|()| get_attachment(bytes.get_u8(), bytes));
+        let attachments = Attachments { current, incoming, last_writer: get_optional(bytes).map(Token) };
+        let (attachments_since, home_writer) = (bytes.get_u32(), get_optional(bytes).map(SessionId));
+        let head = Head::first(epoch, Position::from_bytes(&base)?).with_flags(bytes.get_u8());
+        let saved = head.switches.auto_reset && attachments.is_empty() && attachments.last_writer.is_some();
+        Some(Head {
+            attachments,
+            marks: VmMarks { used: attachments_since > 1, saved, overlaid: false },
+            attachments_since,
+            content_since: if attachments == Attachments::default() { attachments_since } else { 0 },
+            home_writer,
+            format: HeadFormat::First,
+            ..head
+        })
+    }
+
+    /// Those that both formats have.
+    fn flags(&self) -> u8 {
+        let Switches { durable_flush, write_through, auto_reset } = self.switches;
+        pack([durable_flush, write_through, self.needs_upkeep, self.undoes_strays, auto_reset])
+    }
+
+    fn with_flags(self, flags: u8) -> Head {
+        let [durable_flush, write_through, needs_upkeep, undoes_strays, auto_reset] = unpack(flags);
+        Head { switches: Switches { durable_flush, write_through, auto_reset }, needs_upkeep, undoes_strays, ..self }
+    }
+
     fn decode(name: &str) -> Option<Head> {
-        let (number, fields) = name.strip_prefix(PREFIX)?.split_once('-')?;
+        let (format, rest) = name.split_once('-')?;
+        let (number, fields) = rest.split_once('-')?;
         let bytes = URL_SAFE_NO_PAD.decode(fields).ok().filter(|bytes| bytes.len() == FIELD_BYTES + CHECK_BYTES)?;
         let bytes = &mut &bytes[..];
         let epoch = Epoch { number: number.parse().ok()?, nonce: bytes.get_u64() };
@@ -171,24 +309,12 @@ impl Head {
             DELETED => Tenure::Deleted,
             _ => Tenure::Open { owner: holders[0], peers: holders.get(1..count.into())?.to_vec() },
         };
-        let mut base = [0; Position::BYTES];
-        bytes.copy_to_slice(&mut base);
-        let (current, incoming) = (get_attachment(bytes), get_attachment(bytes));
-        Some(Head {
-            epoch,
-            tenure,
-            base: Position::from_bytes(&base)?,
-            attachments: Attachments { current, incoming, last_writer: get_optional(bytes).map(Token) },
-            attachments_since: bytes.get_u32(),
-            home_writer: get_optional(bytes).map(SessionId),
-            switches: Switches {
-                durable_flush: bytes[0] & 1 != 0,
-                write_through: bytes[0] & 2 != 0,
-                auto_reset: bytes[0] & 16 != 0,
-            },
-            needs_upkeep: bytes[0] & 4 != 0,
-            undoes_strays: bytes[0] & 8 != 0,
-        })
+        let head = match format {
+            "h1" => Head::get_first_format(epoch, bytes)?,
+            "h2" => Head::get_second_format(epoch, bytes),
+            _ => return None,
+        };
+        Some(Head { tenure, ..head })
     }
 }
 
@@ -216,15 +342,27 @@ fn get_optional(bytes: &mut &[u8]) -> Option<u64> {
     (bytes.get_u8() != 0).then_some(bytes.get_u64())
 }
 
+/// The first flag is the lowest bit.
+fn pack<const N: usize>(flags: [bool; N]) -> u8 {
+    flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag))
+}
+
+fn unpack<const N: usize>(bits: u8) -> [bool; N] {
+    std::array::from_fn(|place| bits >> place & 1 != 0)
+}
+
+fn flags_of(attachment: Option<Attachment>) -> u8 {
+    attachment.map_or(0, |it| pack([true, it.name.is_some(), it.multi_conn]))
+}
+
 fn put_attachment(bytes: &mut Vec<u8>, attachment: Option<Attachment>) {
-    bytes.put_u8(attachment.map_or(0, |it| 1 | u8::from(it.name.is_some()) << 1 | u8::from(it.multi_conn) << 2));
     bytes.put_u64(attachment.map_or(0, |it| it.token.0));
     bytes.put_u32(attachment.map_or(0, |it| it.host.0));
     bytes.put_u64(attachment.and_then(|it| it.name).map_or(0, |name| name.0));
 }
 
-fn get_attachment(bytes: &mut &[u8]) -> Option<Attachment> {
-    let (flags, token, host) = (bytes.get_u8(), Token(bytes.get_u64()), HostId(bytes.get_u32()));
+fn get_attachment(flags: u8, bytes: &mut &[u8]) -> Option<Attachment> {
+    let (token, host) = (Token(bytes.get_u64()), HostId(bytes.get_u32()));
     let name = (flags & 2 != 0).then_some(AttachmentName(bytes.get_u64()));
     (flags & 1 != 0).then_some(Attachment { token, host, name, multi_conn: flags & 4 != 0 })
 }
@@ -245,11 +383,14 @@ mod tests {
             tenure: Tenure::Open { owner: host(0), peers: (1..=4).map(host).collect() },
             base: Position::from_bytes(&base).unwrap(),
             attachments: Attachments { current: Some(current), incoming: Some(incoming), last_writer: Some(Token(1)) },
+            marks: VmMarks { used: true, saved: false, overlaid: true },
             attachments_since: 11,
+            content_since: 9,
             home_writer: Some(SessionId(0)),
             switches: Switches { durable_flush: false, write_through: true, auto_reset: false },
             needs_upkeep: true,
             undoes_strays: false,
+            format: HeadFormat::Second,
         }
     }
 
@@ -257,8 +398,20 @@ mod tests {
     fn the_stored_form_never_changes() {
         assert_eq!(
             &*fullest().name(),
-            "h1-0000000012-ASNFZ4mrze8FAAAAAP____8AAAAB_____gAAAAL____9AAAAA_____wAAAAE____-wcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHB6lbAwAAAAAAAAABAAAAAgAAAAAAAAADBf__________AAAABQAAAAAAAAAAAQAAAAAAAAABAAAACwEAAAAAAAAAAAYJJgLL"
+            "h2-0000000012-ASNFZ4mrze8FAAAAAP____8AAAAB_____gAAAAL____9AAAAA_____wAAAAE____-wcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHB6brAAAAAAAAAAABAAAAAgAAAAAAAAAD__________8AAAAFAAAAAAAAAAAAAAAAAAAAAQAAAAsAAAAAAAAAAAAAAAmW0tPL"
         );
+    }
+
+    #[test]
+    fn a_head_of_the_first_format_keeps_its_name_and_counts_as_used() {
+        let name = HeadName::from(
+            "h1-0000000012-ASNFZ4mrze8FAAAAAP____8AAAAB_____gAAAAL____9AAAAA_____wAAAAE____-wcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHB6lbAwAAAAAAAAABAAAAAgAAAAAAAAADBf__________AAAABQAAAAAAAAAAAQAAAAAAAAABAAAACwEAAAAAAAAAAAYJJgLL",
+        );
+        let old = Head::try_from(name.clone()).unwrap();
+        assert_eq!(old.name(), name);
+        let (next, marks) = (old.renewed(old.epoch), VmMarks { used: true, ..VmMarks::default() });
+        assert_eq!(next, Head { marks, content_since: 0, ..fullest() });
+        assert_eq!(next.name().len(), name.len());
     }
 
     #[test]
@@ -269,6 +422,7 @@ mod tests {
             fullest(),
             Head { tenure: Tenure::Deleted, ..fullest() },
             Head { tenure: alone, undoes_strays: true, ..fullest() },
+            Head { marks: VmMarks { saved: true, ..VmMarks::default() }, ..fullest() },
             first,
         ] {
             assert_eq!(Head::try_from(head.name()), Ok(head));

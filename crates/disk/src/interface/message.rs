@@ -1,7 +1,7 @@
 //! What hosts say to each other about disks. Any message may be lost, repeated or overtaken.
 
 use super::command::CommandError;
-use super::head::Head;
+use super::head::{Head, MarkChange};
 use blockpool_block::{
     AttachmentChange, Block, BlockRange, DiskId, Fingerprint, FolderOp, FolderResult, MinLatency, Survey, Time,
     Unhashed, Volume,
@@ -173,6 +173,7 @@ pub enum Question {
     Query(Query),
     ChangeAttachments {
         change: AttachmentChange,
+        marks: MarkChange,
         seen: u32,
     },
     /// For any host, and about no epoch.

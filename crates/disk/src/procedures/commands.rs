@@ -8,7 +8,7 @@ use super::steward::order;
 use super::witness::{look, raise};
 use super::{home, reopen, tidy};
 use crate::interface::command::{Command, CommandError, Outcome, Trouble};
-use crate::interface::head::{Head, Tenure};
+use crate::interface::head::{Head, MarkChange, Tenure};
 use crate::interface::message::{Answer, Finding, Query, Question};
 use crate::runtime::io::Backoff;
 use crate::runtime::signal::race;
@@ -35,7 +35,7 @@ pub(crate) async fn run(disk: &Disk, command: Command) -> Result<Outcome> {
         Command::LookUp => return describe(disk).await.map(|(head, description)| Outcome::Found(head, description)),
         Command::Survey => return Ok(Outcome::Prospect(Box::new(reopen::survey(disk).await?.0))),
         Command::Create(description) => create(disk, description).await,
-        Command::ChangeAttachments { change, seen } => change_attachments(disk, change, seen).await,
+        Command::ChangeAttachments { change, marks, seen } => change_attachments(disk, change, marks, seen).await,
         Command::Switch { switches, seen } => {
             check_not_served_elsewhere(disk).await?;
             insist(disk, Aim::Switch { switches, seen }).await
@@ -101,19 +101,19 @@ async fn create(disk: &Disk, description: Description) -> Result<Head> {
 }
 
 /// A change that leaves the writer as it is goes to a living owner, whose own takeover doesn't disturb the guest.
-async fn change_attachments(disk: &Disk, change: AttachmentChange, seen: u32) -> Result<Head> {
+async fn change_attachments(disk: &Disk, change: AttachmentChange, marks: MarkChange, seen: u32) -> Result<Head> {
     if let AttachmentChange::AttachIncoming { .. } | AttachmentChange::Detach(_) | AttachmentChange::Retire(_) = change
     {
         let head = look(disk).await?;
         if let Some(owner) = head.owner().filter(|owner| *owner != disk.io.me)
-            && let question = (Question::ChangeAttachments { change, seen })
+            && let question = (Question::ChangeAttachments { change, marks, seen })
             && let Some(Answer::Changed(result)) = ask_patiently(disk, owner, head.epoch, question).await
             && !matches!(*result, Err(CommandError::Waits(_)))
         {
             return result.inspect(|head| disk.learn(head));
         }
     }
-    insist(disk, Aim::Attach { change, seen }).await
+    insist(disk, Aim::Attach { change, marks, seen }).await
 }
 
 /// Fails if another host serves the disk.
@@ -203,7 +203,11 @@ async fn alter(disk: &Disk, change: Change, seen: u32) -> Result<Head> {
             head = insist(disk, Aim::Open).await?;
             continue;
         }
-        return result.map(|()| head);
+        result?;
+        if replaces_content(&change) && head.marks.used {
+            insist(disk, Aim::Unused { since: head.epoch.number }).await?;
+        }
+        return Ok(head);
     }
 }
 

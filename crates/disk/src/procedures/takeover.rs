@@ -4,7 +4,7 @@ use super::inherit::{Inheritance, ask_for_rescue, inherit, while_telling_holders
 use super::witness::{read_head, witness};
 use super::{detour, logging, reopen};
 use crate::interface::command::{CommandError, Trouble};
-use crate::interface::head::{Head, Switches, Tenure};
+use crate::interface::head::{Head, HeadFormat, Switches, Tenure, VmMarks};
 use crate::interface::message::Message;
 use crate::runtime::io::Backoff;
 use crate::state::disk::{Aim, Disk, State};
@@ -18,6 +18,7 @@ use blockpool_store::Epoch;
 /// What the next head is to say.
 struct Plan {
     attachments: Attachments,
+    marks: VmMarks,
     switches: Switches,
     /// If it is closed.
     needs_upkeep: bool,
@@ -82,6 +83,7 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
 /// None if the head meets the aim already.
 fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandError> {
     let (state, mut attachments, mut switches) = (disk.state(), head.attachments, head.switches);
+    let mut marks = head.marks;
     if head.tenure == Tenure::Deleted {
         return if let Aim::Delete = aim { Ok(None) } else { Err(CommandError::Deleted) };
     }
@@ -101,11 +103,19 @@ fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandErro
         Aim::Close if state.has_writer() => return Ok(None),
         Aim::Close if state.serving().is_some_and(|owner| owner.head == *head && owner.is_logged()) => Wanted::Closed,
         Aim::Close => return Ok(None),
-        Aim::Attach { change, seen } => {
-            attachments = attachments_after(head, *change, *seen)?;
-            if attachments == head.attachments {
+        Aim::Attach { change, marks: wanted, seen } => {
+            (attachments, marks) = (attachments_after(head, *change, *seen)?, marks.after(*wanted));
+            if marks != head.marks && *seen != head.attachments_since {
+                return Err(CommandError::Overtaken);
+            }
+            if (attachments, marks) == (head.attachments, head.marks) {
                 return Ok(None);
             }
+            where_written(&attachments)
+        }
+        Aim::Unused { since } if *since != head.attachments_since => return Ok(None),
+        Aim::Unused { .. } => {
+            marks.used = false;
             where_written(&attachments)
         }
         Aim::Switch { switches: wanted, .. } if planted!(LateSwitchApplies) => {
@@ -134,7 +144,9 @@ fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandErro
         },
         Aim::Reopen(_) if planted!(ReopenKeepsTokens) => Wanted::Closed,
         Aim::Reopen(accepted) => {
-            switches = accepted.witnessed.as_ref().unwrap_or(head).switches;
+            Head { switches, marks, .. } = *accepted.witnessed.as_ref().unwrap_or(head);
+            // It may go back to before the last reset.
+            marks.used |= accepted.witnessed.is_some() || accepted.lost.is_some();
             attachments = Attachments::default();
             Wanted::Closed
         }
@@ -145,7 +157,7 @@ fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandErro
         (_, Some(owner)) => !logging::is_settled(disk, &state, owner),
         (_, None) => head.needs_upkeep || head.tenure != Tenure::Closed,
     };
-    Ok(Some(Plan { attachments, switches, needs_upkeep, tenure }))
+    Ok(Some(Plan { attachments, marks, switches, needs_upkeep, tenure }))
 }
 
 /// A token that the head lacks may have been added and removed since the command read it, and must not come back.
@@ -182,19 +194,23 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
         Wanted::Closed if log.pieces.is_empty() => Tenure::Closed,
         Wanted::Closed | Wanted::Open => Tenure::Open { owner: disk.io.me, peers: choose_peers(disk, head, log)? },
     };
-    let keeps_attachments = plan.attachments == head.attachments && !matches!(aim, Aim::Reopen(_) | Aim::Clear { .. });
+    let replaces = matches!(aim, Aim::Reopen(_) | Aim::Clear { .. });
+    let keeps_attachments = (plan.attachments, plan.marks) == (head.attachments, head.marks) && !replaces;
     let is_at_work = matches!(tenure, Tenure::Open { .. }) || matches!(aim, Aim::Tidy { is_done: false, .. });
     Ok(Head {
         epoch: Epoch { number, nonce: disk.io.random() },
         base: log.mark,
         attachments: plan.attachments,
         attachments_since: if keeps_attachments { head.attachments_since } else { number },
+        marks: VmMarks { saved: plan.marks.saved && !replaces, ..plan.marks },
+        content_since: if replaces { number } else { head.content_since },
         home_writer: home_writer(disk, &disk.state(), newest, log, is_at_work),
         needs_upkeep: plan.needs_upkeep && tenure == Tenure::Closed,
         // Only a reopen makes a log that no holder has had.
         undoes_strays: !log.pieces.is_empty() && (head.undoes_strays || log.source.is_none()),
         switches: plan.switches,
         tenure,
+        format: HeadFormat::Second,
     })
 }
 

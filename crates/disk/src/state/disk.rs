@@ -8,7 +8,7 @@ use super::owner::{Owner, completed};
 use super::shared::{Session, Shared};
 use crate::interface::client::{ConnectionId, Reply, RequestId};
 use crate::interface::command::{CommandError, Prospect, Trouble};
-use crate::interface::head::{Head, Switches};
+use crate::interface::head::{Head, MarkChange, Switches};
 use crate::interface::message::LogId;
 use crate::interface::output::Output;
 use crate::runtime::signal::{Finally, Signal, race};
@@ -105,6 +105,7 @@ pub(crate) enum Aim {
     Close,
     Attach {
         change: AttachmentChange,
+        marks: MarkChange,
         seen: u32,
     },
     Switch {
@@ -114,6 +115,10 @@ pub(crate) enum Aim {
     /// This host owns it, and it has no attachments (D12).
     Clear {
         seen: u32,
+    },
+    /// It is not marked as used, unless it has been attached since the reset or revert of this epoch, which has counted.
+    Unused {
+        since: u32,
     },
     /// It stays closed, and goes on from a position with the same content, if it still has this epoch.
     Tidy {

@@ -125,7 +125,10 @@ fn a_repeated_request_does_not_revive_an_incoming_token_that_has_been_detached()
     let change = AttachIncoming { attachment, from: None };
     rig.change(0, disk, change);
     rig.change(0, disk, Detach(attachment.token));
-    assert_eq!(rig.command(1, disk, Command::ChangeAttachments { change, seen }), Err(CommandError::Overtaken));
+    assert_eq!(
+        rig.command(1, disk, Command::ChangeAttachments { change, marks: Default::default(), seen }),
+        Err(CommandError::Overtaken)
+    );
 }
 
 #[test]

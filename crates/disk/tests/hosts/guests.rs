@@ -53,7 +53,11 @@ impl Rig {
     }
 
     pub fn begin_change(&mut self, host: usize, disk: DiskId, change: AttachmentChange) -> u64 {
-        self.begin(host, disk, Command::ChangeAttachments { change, seen: self.head(disk).attachments_since })
+        self.begin(
+            host,
+            disk,
+            Command::ChangeAttachments { change, marks: Default::default(), seen: self.head(disk).attachments_since },
+        )
     }
 
     pub fn change(&mut self, host: usize, disk: DiskId, change: AttachmentChange) {
@@ -77,7 +81,8 @@ impl Rig {
             return vm.requests.into_iter().for_each(|(cookie, request)| self.send(vm.client, cookie, request));
         }
         let (change, disk) = (AttachmentChange::Attach(vm.attachment), vm.disk);
-        let command = Command::ChangeAttachments { change, seen: self.head(disk).attachments_since };
+        let command =
+            Command::ChangeAttachments { change, marks: Default::default(), seen: self.head(disk).attachments_since };
         let again = self.now + Duration::from_millis(100);
         self.give(vm.client.host, again, move |disks| disks.handle_command(tag, disk, command));
         self.guests.starting.insert(tag, vm);

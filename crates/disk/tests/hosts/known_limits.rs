@@ -37,7 +37,12 @@ fn a_host_that_has_missed_a_delete_leaves_though_etcd_has_lost_the_entry() {
     let peer = rig.head(disk).peers()[0].host.0 as usize;
     let paused = rig.hosts[peer].take();
     rig.list_living_hosts();
-    rig.command(0, disk, Command::ChangeAttachments { change: AttachmentChange::Detach(token), seen: 0 }).unwrap();
+    rig.command(
+        0,
+        disk,
+        Command::ChangeAttachments { change: AttachmentChange::Detach(token), marks: Default::default(), seen: 0 },
+    )
+    .unwrap();
     rig.command(0, disk, Command::Delete).unwrap();
     rig.run_for(Duration::from_secs(60));
     rig.etcd.clear();

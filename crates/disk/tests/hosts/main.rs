@@ -143,7 +143,11 @@ fn a_handover_sends_the_log_once_and_takes_one_rename() {
     assert_eq!(rig.head(disk).owner(), Some(incarnation(0)));
 
     let (began, epoch, held) = (rig.now, rig.head(disk).epoch.number, rig.submit(target, write_of(1 << 16, 1)));
-    let handover = Command::ChangeAttachments { change: AttachmentChange::HandoverFrom(token), seen: 0 };
+    let handover = Command::ChangeAttachments {
+        change: AttachmentChange::HandoverFrom(token),
+        marks: Default::default(),
+        seen: 0,
+    };
     rig.command(host, disk, handover).unwrap();
     assert!(matches!(rig.run_until(|rig| rig.take_reply(held)), Reply::Written));
     assert!(show("held", rig.now.since(began)) < Duration::from_millis(500));

@@ -331,7 +331,7 @@ impl<A> Site<A> {
     pub fn attach(&mut self, to: Incarnation, disk: DiskId, connection: ConnectionId) {
         let attachment = Attachment { token: Token(connection.0), host: to.host, name: None, multi_conn: false };
         let (change, seen) = (AttachmentChange::Attach(attachment), self.folders.head(disk).attachments_since);
-        self.command(to, connection.0, disk, Command::ChangeAttachments { change, seen });
+        self.command(to, connection.0, disk, Command::ChangeAttachments { change, marks: Default::default(), seen });
     }
 
     pub fn connect(&mut self, to: Incarnation, disk: DiskId, connection: ConnectionId, head: Head) {

@@ -5,7 +5,7 @@
 //! interrupted one finds each disk whole in one of the two formats.
 
 use super::old_disk::OldDisk;
-use super::survey::{self, LostEtcd, Surveyed};
+use super::survey::{self, LostEtcd, MEMBERS_END_WITHIN, Surveyed};
 use crate::commands::folders::{Backup, CheckedImage, NewFolder, Reader, Storage, make_folder};
 use crate::commands::manifests::next_name;
 use crate::commands::{Bars, first_failure, notice};
@@ -28,8 +28,6 @@ use std::time::{Duration, Instant};
 const ASIDE: &str = "_blockpool-0.2.0";
 /// Each holds a batch of 64 MiB, and its compressed copy.
 const DISKS_AT_ONCE: usize = 8;
-/// A daemon that was killed stays a member until its lease ends.
-const MEMBERS_END_WITHIN: Duration = Duration::from_secs(15);
 /// 4 MiB.
 const BLOCKS_PER_READ: u64 = 1024;
 
@@ -42,7 +40,10 @@ pub async fn upgrade(config: &Config, lost_etcd: LostEtcd, bars: Bars) -> Result
     let mut etcd = old_etcd(config).await?;
     let disks = match &etcd {
         Some(etcd) if etcd.cluster()?.is_some() => survey::by_etcd(etcd, folder, marker.cluster())?,
-        None if is_upgraded(&marker, folder)? => {
+        None if has_only_folders(&marker, folder)? => {
+            if !marker.is_raised() {
+                return super::preview::upgrade(config, folder, &marker, lost_etcd).await;
+            }
             notice("The array has this version's format already.");
             return Ok(());
         }
@@ -101,10 +102,10 @@ async fn old_etcd(config: &Config) -> Result<Option<OldEtcd>> {
     }
 }
 
-fn is_upgraded(marker: &MarkerFile, folder: &Path) -> Result<bool> {
+fn has_only_folders(marker: &MarkerFile, folder: &Path) -> Result<bool> {
     let has_old_disk =
         manifests::all_in(folder)?.iter().any(|it| matches!(it.content, Err(Unreadable::NotUpgraded(_))));
-    Ok(marker.is_raised() && !has_old_disk)
+    Ok(marker.is_for_folders() && !has_old_disk)
 }
 
 /// With room for the clones that are copied at once, deleting what has been moved aside always lets the upgrade go on.

@@ -4,6 +4,7 @@ mod convert;
 mod first_daemons;
 mod first_version;
 mod old_disk;
+mod preview;
 mod redo_log;
 mod survey;
 

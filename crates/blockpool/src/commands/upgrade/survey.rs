@@ -17,6 +17,10 @@ use std::path::Path;
 
 const DISKS_AT_ONCE: usize = 16;
 const DRAIN: &str = "with version 0.2.0, run `blockpool drain` until every disk is clean";
+use std::time::Duration;
+
+/// A daemon that was killed stays a member until its lease ends.
+pub const MEMBERS_END_WITHIN: Duration = Duration::from_secs(15);
 
 /// What to do if etcd doesn't have the old cluster.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -108,8 +112,7 @@ pub fn by_etcd(etcd: &OldEtcd, folder: &Path, marked: ClusterId) -> Result<Vec<S
     Ok(disks)
 }
 
-/// Leaves out the disks that an earlier run has finished.
-pub fn by_manifests(folder: &Path, marked: ClusterId) -> Result<Vec<Surveyed>> {
+pub fn ensure_daemons_have_stopped(folder: &Path, marked: ClusterId) -> Result<()> {
     let daemons = folder.join(format!(".blockpool/notices/{marked}.daemons"));
     if daemons.try_exists()?
         && let Some(daemon) = daemons.read_dir()?.next().transpose()?
@@ -119,6 +122,12 @@ pub fn by_manifests(folder: &Path, marked: ClusterId) -> Result<Vec<Surveyed>> {
             daemon.path().display()
         );
     }
+    Ok(())
+}
+
+/// Leaves out the disks that an earlier run has finished.
+pub fn by_manifests(folder: &Path, marked: ClusterId) -> Result<Vec<Surveyed>> {
+    ensure_daemons_have_stopped(folder, marked)?;
     ensure_no_saved_logs(folder)?;
     let (all, mut disks) = (manifests::all_in(folder)?, Vec::new());
     let image = |it: &Newest| if let Ok(Manifest::Image(image)) = &it.content { Some(image.clone()) } else { None };

@@ -6,6 +6,19 @@ use super::running_vms::{assert_overlay_shows, make_overlay};
 use super::site::{ANY, HOSTS, Site};
 use serde_json::{Value, json};
 
+/// Only the marker is the preview's. `crate::upgrading` has its real data.
+pub fn the_preview_is_upgraded_under_its_guests(guide: &Procedure) {
+    let site = Site::install();
+    let guests = start_guests(&site);
+    HOSTS.iter().for_each(|host| site.give_package(host, "blockpool_NEW.deb"));
+    site.run(guide.next("apt install"));
+    site.sh(ANY, "printf 3 | dd of=/srv/blockpool/.blockpool/marker bs=1 seek=11 conv=notrunc,fsync");
+    site.sh(ANY, "! blockpool disk create refused --size 1M");
+    site.run(guide.next("blockpool upgrade"));
+    site.wait_until_serving(&HOSTS);
+    assert_nothing_lost(&site, "array", guests);
+}
+
 pub fn a_cluster_of_0_2_0_is_upgraded(guide: &Procedure) {
     let site = Site::install();
     site.run(guide.next("blockpool drain"));

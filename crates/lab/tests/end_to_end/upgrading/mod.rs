@@ -1,6 +1,7 @@
 //! `blockpool upgrade`, on what the real programs of version 0.2.0 have left. `make-0.2.0` says what that is.
 
 mod first_version;
+mod preview;
 
 use crate::harness::{Cluster, Run, assert_same, program, tool};
 use blockpool_lab::cluster::Backend;
@@ -28,8 +29,12 @@ CHANGE(fsync) CHANGE(fdatasync) CHANGE(rename) CHANGE(unlink) CHANGE(linkat) CHA
 "#;
 
 fn unpacked() -> Cluster {
+    unpacked_from(ARCHIVE)
+}
+
+fn unpacked_from(archive: &str) -> Cluster {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
-    tool("tar").args(["-xzf", ARCHIVE, "-C", &cluster.path("")]).succeeds();
+    tool("tar").args(["-xzf", archive, "-C", &cluster.path("")]).succeeds();
     cluster
 }
 
@@ -208,7 +213,7 @@ fn an_upgrade_that_is_killed_again_and_again_is_finished_by_the_next_run() {
         };
         let assert_all_are_locked_out = |at: &usize| {
             let marker = fs::read_to_string(cluster.volumes_dir().join(".blockpool/marker")).unwrap();
-            assert!(marker.starts_with("{\"version\":3,") && !everything(&cluster)[1].contains("number_in_format_2"));
+            assert!(marker.starts_with("{\"version\":4,") && !everything(&cluster)[1].contains("number_in_format_2"));
             if etcd.is_some() || *at == 1 {
                 assert!(cluster.fails("recover").contains("blockpool upgrade"));
             }

@@ -134,44 +134,59 @@ impl World {
             change = AttachmentChange::Resume { attachment, after };
         }
         self.subjects[subject].changes.push((change, seen));
-        self.order(subject, host, Command::ChangeAttachments { change, seen }, move |world, head| {
-            world.count("attach");
-            if world.nodes.len() > 1 && world.dice.percent(10) {
-                let (other, stops_at) = ((host + 1) % world.nodes.len(), world.now + Duration::from_secs(2));
-                world.add_guest(subject, other, Role::Intruder(attachment.token), head.clone(), stops_at);
-            }
-            world.add_guest(subject, host, Role::Vm { attachment, was_incoming: false }, head, FOR_EVER);
-            Ok(())
-        });
+        self.order(
+            subject,
+            host,
+            Command::ChangeAttachments { change, marks: Default::default(), seen },
+            move |world, head| {
+                world.count("attach");
+                if world.nodes.len() > 1 && world.dice.percent(10) {
+                    let (other, stops_at) = ((host + 1) % world.nodes.len(), world.now + Duration::from_secs(2));
+                    world.add_guest(subject, other, Role::Intruder(attachment.token), head.clone(), stops_at);
+                }
+                world.add_guest(subject, host, Role::Vm { attachment, was_incoming: false }, head, FOR_EVER);
+                Ok(())
+            },
+        );
     }
 
     fn migrate(&mut self, subject: usize, host: usize, head: &Head) {
         let (attachment, seen, source) = (self.new_attachment(host), head.attachments_since, head.attachments.current);
         let (change, asked) = (AttachmentChange::AttachIncoming { attachment, from: None }, self.any_host());
         self.subjects[subject].changes.push((change, seen));
-        self.order(subject, asked, Command::ChangeAttachments { change, seen }, move |world, head| {
-            world.add_guest(subject, host, Role::Vm { attachment, was_incoming: true }, head, FOR_EVER);
-            world.soon(20.0, 3000.0, move |world| {
-                let from = source
-                    .filter(|_| world.dice.percent(70))
-                    .map(|source| AttachmentChange::HandoverFrom(source.token));
-                let asked = if world.dice.percent(80) { host } else { world.any_host() };
-                world.change_attachments(
-                    subject,
-                    asked,
-                    from.unwrap_or(AttachmentChange::HandoverTo(attachment.token)),
-                    0,
-                );
-                world.count("handover");
+        self.order(
+            subject,
+            asked,
+            Command::ChangeAttachments { change, marks: Default::default(), seen },
+            move |world, head| {
+                world.add_guest(subject, host, Role::Vm { attachment, was_incoming: true }, head, FOR_EVER);
+                world.soon(20.0, 3000.0, move |world| {
+                    let from = source
+                        .filter(|_| world.dice.percent(70))
+                        .map(|source| AttachmentChange::HandoverFrom(source.token));
+                    let asked = if world.dice.percent(80) { host } else { world.any_host() };
+                    world.change_attachments(
+                        subject,
+                        asked,
+                        from.unwrap_or(AttachmentChange::HandoverTo(attachment.token)),
+                        0,
+                    );
+                    world.count("handover");
+                    Ok(())
+                });
                 Ok(())
-            });
-            Ok(())
-        });
+            },
+        );
     }
 
     pub fn change_attachments(&mut self, subject: usize, host: usize, change: AttachmentChange, seen: u32) {
         self.subjects[subject].changes.push((change, seen));
-        self.order(subject, host, Command::ChangeAttachments { change, seen }, |_, _| Ok(()));
+        self.order(
+            subject,
+            host,
+            Command::ChangeAttachments { change, marks: Default::default(), seen },
+            |_, _| Ok(()),
+        );
     }
 
     pub fn switch(&mut self, subject: usize, host: usize, switches: Switches, seen: u32) {

@@ -1,0 +1,36 @@
+//! The upgrade from the preview of 0.3.0. All that it has stored is read as it is, so only the marker changes. That locks
+//! its programs out, which would take a new head for damage.
+
+use super::survey::{LostEtcd, MEMBERS_END_WITHIN, ensure_daemons_have_stopped};
+use crate::commands::notice;
+use anyhow::{Context, Result, bail, ensure};
+use blockpool_array::MarkerFile;
+use blockpool_cluster::etcd::{Etcd, EtcdError};
+use blockpool_config::Config;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+pub(super) async fn upgrade(config: &Config, folder: &Path, marker: &MarkerFile, lost_etcd: LostEtcd) -> Result<()> {
+    let (etcd, began) = (Etcd::connect(&config.etcd.urls()?, &config.credentials()?).await?, Instant::now());
+    while let Some(host) = etcd.members().await?.first() {
+        ensure!(began.elapsed() < MEMBERS_END_WITHIN, "{} still runs; stop blockpool on every host", host.name);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    let next = match etcd.cluster().await {
+        Ok(Some(cluster)) if cluster == marker.cluster() => "Start the daemons.",
+        Ok(Some(_)) => bail!("{} is another cluster's array; check the mount", folder.display()),
+        Ok(None) | Err(EtcdError::Recovering) => {
+            ensure!(
+                lost_etcd == LostEtcd::TrustArray,
+                "etcd doesn't have this array's cluster; check the [etcd] section, or if that etcd is lost add \
+                 --without-etcd"
+            );
+            ensure_daemons_have_stopped(folder, marker.cluster())?;
+            "Run `blockpool recover`."
+        }
+        Err(error) => bail!(error),
+    };
+    marker.raise().context("can't write the array's marker")?;
+    notice(&format!("The array is upgraded. {next}"));
+    Ok(())
+}

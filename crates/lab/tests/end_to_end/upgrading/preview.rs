@@ -1,0 +1,62 @@
+//! What the real programs of 0.3.0's preview have left must open for ever. `make-preview` says what that is.
+
+use super::{go_back_to, read, unpacked_from};
+use crate::harness::{Cluster, Run, assert_same};
+
+const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/upgrading/cluster-preview.tar.gz");
+const LAYERED: [&str; 3] = ["durable", "layered", "unwritten"];
+const PLAIN: [&str; 3] = ["adopted", "plain", "whole"];
+
+fn start_and_assert_all_is_whole(cluster: &Cluster) {
+    cluster.start_all_hosts().unwrap();
+    let disks = [LAYERED, PLAIN].concat();
+    for export in disks.iter().chain(&["gold", "layered/monday"]) {
+        let expected = read(cluster, &format!("read/{}", export.replace('/', "+")));
+        assert_same(export, &cluster.content(&cluster.uri(0, export)), &expected);
+    }
+    assert_eq!(cluster.disks().unwrap().len(), disks.len());
+    for &disk in &disks {
+        let row = cluster.disk(disk);
+        assert_eq!(row["layout"], if PLAIN.contains(&disk) { "plain" } else { "layered" }, "{disk}");
+        let switches = ["write_through", "durable_flush", "auto_reset"].map(|switch| row[switch] == true);
+        assert_eq!(switches, ["plain", "durable", "unwritten"].map(|name| name == disk), "{row}");
+        assert_eq!(row["attachments"].as_array().unwrap().len(), usize::from(disk == "durable"), "{row}");
+    }
+    assert!(cluster.fails("disk create gone --size 1M").contains("--reuse-name"));
+
+    for disk in ["layered", "whole"] {
+        let mut content = read(cluster, &format!("read/{disk}"));
+        content[5000..15000].fill(7);
+        cluster.write(2, disk, 5000, &content[5000..15000]);
+        cluster.ok(&format!("drain {disk}"));
+        cluster.assert_holds(1, disk, &content);
+    }
+}
+
+#[test]
+fn a_stopped_cluster_starts_again_with_its_array_and_its_etcd() {
+    let cluster = unpacked_from(ARCHIVE);
+    go_back_to(&cluster, "stopped", Some("stopped"));
+    // The hosts had other addresses.
+    cluster.etcdctl().args(["del", "--prefix", "/blockpool/hosts/"]).succeeds();
+    assert!(cluster.fails("array init").contains("`blockpool upgrade`"));
+    cluster.ok("upgrade");
+    assert!(cluster.ok("upgrade").contains("already"));
+    start_and_assert_all_is_whole(&cluster);
+}
+
+#[test]
+fn its_array_alone_is_sound_and_is_recovered() {
+    let cluster = unpacked_from(ARCHIVE);
+    go_back_to(&cluster, "stopped", None);
+    for (backup, content) in [("stopped", "read/durable"), ("running", "read/durable-running")] {
+        let folder = cluster.path(backup);
+        cluster.ok(&format!("disk export durable {folder}.raw --from {folder}"));
+        assert_same(backup, &read(&cluster, &format!("{backup}.raw")), &read(&cluster, content));
+    }
+    cluster.ok(&format!("disk check {} --from {}", [LAYERED, PLAIN].concat().join(" "), cluster.path("stopped")));
+    assert!(cluster.fails("upgrade").contains("--without-etcd"));
+    cluster.ok("upgrade --without-etcd");
+    cluster.ok("recover");
+    start_and_assert_all_is_whole(&cluster);
+}
