@@ -177,7 +177,7 @@ sub volume_snapshot ($class, $scfg, $storeid, $volname, $snapshot, @) {
 }
 
 sub volume_rollback_is_possible ($class, $scfg, $storeid, $volname, $snapshot, @) {
-    $class->call($storeid, 'find-snapshot', $volname, $snapshot);
+    $class->call($storeid, 'can-revert', $volname, $snapshot);
     return 1;
 }
 

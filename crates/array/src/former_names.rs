@@ -4,6 +4,7 @@
 //! one up lists few others.
 
 use crate::{Array, Error};
+use blockpool_block::VolumeId;
 use futures::future::try_join_all;
 use std::collections::HashMap;
 
@@ -14,6 +15,33 @@ const DELETED: &str = "deleted";
 pub async fn remember(array: &Array, name: &str, was_released: bool) -> Result<(), Error> {
     let (folder, hash) = place_of(name);
     array.post_notice(&folder, &format!("{hash}.{}", if was_released { RELEASED } else { DELETED })).await
+}
+
+/// Notes which file or LUN a release leaves, in the place of any that an earlier release of the name has left.
+pub async fn remember_heir(array: &Array, name: &str, volume: VolumeId) -> Result<(), Error> {
+    let Some(backing) = array.backing_of(name, volume).await? else { return Ok(()) };
+    let (folder, heir) = (place_of(name).0, heir_notice(name, &backing));
+    for earlier in heirs_of(array, name).await?.iter().filter(|earlier| **earlier != heir) {
+        array.remove_notice(&folder, earlier).await?;
+    }
+    array.post_notice(&folder, &heir).await
+}
+
+/// Whether what has the name now is known to be what its last release has left.
+pub async fn has_its_heir(array: &Array, name: &str) -> Result<bool, Error> {
+    let Some(backing) = array.backing_of_name(name).await? else { return Ok(true) };
+    Ok(heirs_of(array, name).await? == [heir_notice(name, &backing)])
+}
+
+async fn heirs_of(array: &Array, name: &str) -> Result<Vec<String>, Error> {
+    let (folder, hash) = place_of(name);
+    let mut notices = array.list_notices(&folder).await?;
+    notices.retain(|notice| notice.strip_prefix(&hash).is_some_and(|rest| rest.starts_with('-')));
+    Ok(notices)
+}
+
+fn heir_notice(name: &str, backing: &str) -> String {
+    format!("{}-{}", place_of(name).1, &blake3::hash(backing.as_bytes()).to_hex()[..32])
 }
 
 /// None if no disk has had the name. Otherwise whether every disk that had it was released.

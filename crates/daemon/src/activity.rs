@@ -20,6 +20,8 @@ pub struct Meter {
     write: Counters,
     flush: Counters,
     errors: AtomicU64,
+    /// When the latest write of a current token arrived, as a [`Time`]. Zero if none has.
+    last_write_nanos: AtomicU64,
 }
 
 #[derive(Default)]
@@ -42,6 +44,14 @@ impl Meter {
         counters.requests.fetch_add(1, Relaxed);
         counters.bytes.fetch_add(bytes.into(), Relaxed);
         counters.micros.fetch_add(latency.as_micros() as u64, Relaxed);
+    }
+
+    pub fn record_arrival_of_write(&self, arrived: Time) {
+        self.last_write_nanos.store(arrived.nanos, Relaxed);
+    }
+
+    fn last_write(&self) -> Option<Time> {
+        Some(Time { nanos: self.last_write_nanos.load(Relaxed) }).filter(|time| time.nanos > 0)
     }
 
     pub fn record_error(&self) {
@@ -106,8 +116,12 @@ impl Activity {
         idle.iter().rev().skip(MOST_IDLE_EXPORTS).for_each(|(_, name)| _ = self.exports.remove(name));
     }
 
-    pub fn traffic(&self) -> BTreeMap<String, ExportTraffic> {
-        let of = |it: &Metered| ExportTraffic { disk: it.disk, traffic: it.meter.traffic() };
+    pub fn traffic(&self, now: Time) -> BTreeMap<String, ExportTraffic> {
+        let of = |it: &Metered| ExportTraffic {
+            disk: it.disk,
+            traffic: it.meter.traffic(),
+            since_last_write: it.meter.last_write().map(|last| now.since(last)),
+        };
         self.exports.iter().map(|(name, it)| (name.to_string(), of(it))).collect()
     }
 
@@ -141,9 +155,9 @@ mod tests {
         busy.record_error();
         (0..1000).for_each(|number| drop(activity.meter(at(1), &format!("vm{number}").into(), None)));
         activity.review(at(10), Reads::default);
-        assert_eq!(activity.traffic().len(), 1 + MOST_IDLE_EXPORTS);
+        assert_eq!(activity.traffic(at(400)).len(), 1 + MOST_IDLE_EXPORTS);
         activity.review(at(400), Reads::default);
         activity.meter(at(400), &"busy".into(), None).record_error();
-        assert_eq!(Vec::from_iter(activity.traffic().values().map(|it| it.traffic.errors)), [2]);
+        assert_eq!(Vec::from_iter(activity.traffic(at(400)).values().map(|it| it.traffic.errors)), [2]);
     }
 }

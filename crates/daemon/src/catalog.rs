@@ -237,6 +237,7 @@ impl Catalog {
             access,
             via,
             home_lock: None,
+            visit: None,
             meter: Default::default(),
             _opening,
         }
@@ -251,7 +252,7 @@ impl Catalog {
     }
 
     /// QEMU keeps the reason to itself while it tries to reconnect, and its guest hangs.
-    fn log_refusal(&self, name: &str, why: String) -> String {
+    pub fn log_refusal(&self, name: &str, why: String) -> String {
         if self.state().refusals.is_due(clock::now(), name) {
             tracing::warn!("refusing a client: {why}");
         }

@@ -360,7 +360,7 @@ impl Driver {
                 .health(clock::now())
                 .with_lost_writes(&self.background.array.volumes_awaiting_reboot()),
             sessions: self.background.array.own_sessions(),
-            traffic: self.activity.traffic(),
+            traffic: self.activity.traffic(clock::now()),
             recent_reads: self.activity.recent_reads(Reads::of(&host)),
             host,
         };

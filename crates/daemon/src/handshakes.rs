@@ -9,9 +9,10 @@ use super::catalog::{Catalog, RETRY_PAUSE};
 use super::home_locks::HomeLocks;
 use super::mailbox::{Event, Mailbox};
 use super::opened::Opened;
+use super::users::{Note, Process, Stage, Users};
 use blockpool_array::Array;
 use blockpool_block::{DiskId, Incarnation};
-use blockpool_cluster::links::{self, Answer, Caller, Question};
+use blockpool_cluster::links::{self, Answer, Caller, Question, TokenUser};
 use blockpool_cluster::socket::Established;
 use blockpool_cluster::tls::{Gate, Knock, Pass};
 use blockpool_disk::{Command, CommandError};
@@ -36,6 +37,9 @@ pub struct Handshakes {
     pub catalog: Catalog,
     pub array: Array,
     pub home_locks: HomeLocks,
+    pub users: Users,
+    /// That of the client which this copy serves.
+    pub process: Option<Process>,
     /// Told when an operator asks the host to leave.
     pub evacuation: Arc<Notify>,
     pub background: Handle,
@@ -106,8 +110,14 @@ impl Handshakes {
                 self.catalog.expect(*disk);
                 Some(Answer::Noted)
             }
-            Question::HasClient(token) => {
-                self.mailbox.ask(|operator| Event::HasClient(token, operator)).await.map(Answer::HasClient)
+            Question::UserOf(token) => {
+                let has_client = self.mailbox.ask(|operator| Event::HasClient(token, operator)).await?;
+                Some(Answer::User(if has_client { TokenUser::Connected } else { self.users.awaited_user(token) }))
+            }
+            Question::ReaderOf(name) => Some(Answer::User(self.users.reader_of(&name))),
+            Question::Plug(export) => {
+                self.users.plug(&export);
+                Some(Answer::Noted)
             }
             Question::HangUp(token) => {
                 self.mailbox.ask(|operator| Event::HangUp(token, operator)).await.map(|()| Answer::Noted)
@@ -159,6 +169,7 @@ impl Handshakes {
 
     async fn greet_unix_client(mut self, socket: UnixStream, heard: Heard) -> io::Result<()> {
         self.catalog.via = Transport::Unix;
+        self.process = socket.peer_cred()?.pid().and_then(Process::with_pid);
         self.greet_client(socket, heard).await
     }
 
@@ -200,7 +211,10 @@ impl Handshakes {
         pass: Option<Pass>,
     ) -> io::Result<()> {
         let tls = if pass.is_some() { Tls::Started } else { Tls::Off };
-        if let Outcome::Transmit(client) = handshake.negotiate(&mut stream, &mut self, tls).await? {
+        if let Outcome::Transmit(mut client) = handshake.negotiate(&mut stream, &mut self, tls).await? {
+            if let Some(visit) = &mut client.export.visit {
+                visit.stage = Stage::Connected;
+            }
             self.mailbox.post(Event::Client(stream.try_into()?.with_pass(pass), Box::new(client)));
         }
         Ok(())
@@ -228,6 +242,12 @@ impl Exports for Handshakes {
         let (info, mut opened) = self.catalog.open(name).await?;
         if let Some(home) = opened.home() {
             opened.home_lock = Some(self.home_locks.take(home).await?);
+        }
+        let (process, token) = (self.process, opened.access.token());
+        if let Some(disk) = opened.disk() {
+            let note = Note { process, export: name.into(), disk, token, home: opened.home().cloned() };
+            let visit = Box::pin(self.users.admit(note)).await;
+            opened.visit = Some(visit.map_err(|why| self.catalog.log_refusal(&opened.name, why))?);
         }
         Ok((info, opened))
     }

@@ -1,4 +1,4 @@
-//! Holds QEMU's lock on a plain disk's home volume for as long as the disk has a client here.
+//! Holds QEMU's lock on a plain disk's home volume for as long as the disk has a user here.
 //!
 //! A VM that is started on the volume by mistake would see old data, and its writes would damage the disk.
 
@@ -33,14 +33,19 @@ impl HomeLocks {
         HomeLocks { array, wanted: Arc::default() }
     }
 
-    /// Fails only if a QEMU is known to be writing to the volume.
-    pub async fn take(&self, volume: &Volume) -> Result<HomeLock, String> {
+    /// The lock is taken in the background.
+    pub fn want(&self, volume: &Volume) -> HomeLock {
         let start = || {
             let attempts = watch::Sender::new(None);
             tokio::spawn(self.clone().hold(volume.clone(), attempts.clone()));
             attempts
         };
-        let mut lock = HomeLock(self.wanted().entry(volume.id).or_insert_with(start).subscribe());
+        HomeLock(self.wanted().entry(volume.id).or_insert_with(start).subscribe())
+    }
+
+    /// Fails only if a QEMU is known to be writing to the volume.
+    pub async fn take(&self, volume: &Volume) -> Result<HomeLock, String> {
+        let mut lock = self.want(volume);
         if let Ok(Ok(attempt)) = timeout(LOCKED_WITHIN, lock.0.wait_for(Option::is_some)).await
             && let Some(Err(in_use @ Error::InUse(_))) = &*attempt
         {

@@ -22,6 +22,7 @@ mod former_owners;
 mod handshakes;
 mod heap;
 mod home_locks;
+mod idle_users;
 mod image_list;
 mod keeper;
 mod lifecycle;
@@ -43,8 +44,10 @@ mod shards;
 mod sweeper;
 #[cfg(test)]
 mod testing;
+mod users;
 
 pub use machine_memory::check as check_memory;
+pub use users::holders_here;
 
 use anyhow::Context;
 use blockpool_array::MOST_FILE_THREADS;

@@ -14,8 +14,9 @@ use super::listeners::Listeners;
 use super::mailbox::{Event, Mailbox};
 use super::recovery::Presence;
 use super::sweeper::{Stranded, Sweeper};
-use super::{image_list, managed, metrics, name, process, revocations};
-use anyhow::anyhow;
+use super::users::Users;
+use super::{idle_users, image_list, managed, metrics, name, process, revocations};
+use anyhow::{Context, anyhow};
 use blockpool_array::notices::{Daemon, Notices};
 use blockpool_array::{Array, ArrayConfig, Error as ArrayFailure};
 use blockpool_block::{CellMembers, ClusterId, Incarnation, Member, VisitId};
@@ -52,13 +53,14 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     let nbd_tls = beyond_loopback.then(|| credentials.nbd_server()).transpose()?;
     let agent = fence_agent::configured(config.array.fence())?;
     let listeners = Listeners::bind(host)?;
+    let users = Users::beside(&host.nbd_socket).context("can't keep notes beside host.nbd_socket")?;
     process::prepare();
     process::ignore_hangups();
 
     let (etcd, cluster) = find_cluster(config, &credentials).await?;
     managed::start_chores(config, &etcd);
     let array = find_array(&etcd, cluster, config, host).await?;
-    let store = store_settings(&array).await;
+    let (store, ()) = tokio::join!(store_settings(&array), close_to_others(&array));
     let is_free = async |last: &HostEntry| name::check_is_free(last, host, &listeners.port, &credentials).await;
     until_etcd_answers(async || name::check_may_set_replicas(&etcd, config.replicas, &host.name, &is_free).await)
         .await?;
@@ -96,11 +98,15 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     }
     let catalog =
         Catalog::new(etcd.clone(), mailbox.clone(), me.host, matches!(config.array, ArrayConfig::Files { .. }));
+    let home_locks = HomeLocks::new(array.clone());
+    tokio::spawn(idle_users::look_after(users.clone(), home_locks.clone(), etcd.clone()));
     let handshakes = Handshakes {
         mailbox: mailbox.clone(),
         catalog,
         array: array.clone(),
-        home_locks: HomeLocks::new(array.clone()),
+        home_locks,
+        users,
+        process: None,
         evacuation: evacuation.clone(),
         background: Handle::current(),
         gate: gate.clone(),
@@ -237,6 +243,18 @@ async fn wait_for_array(etcd: &Etcd, array: &Array, host: &HostConfig) -> anyhow
         }
         sleep(RETRY_PAUSE).await;
     }
+}
+
+/// It goes on in the background if the array is silent or fails.
+async fn close_to_others(array: &Array) {
+    let array = array.clone();
+    let close = tokio::spawn(async move {
+        while let Err(error) = array.close_to_others().await {
+            tracing::warn!(%error, "can't close the disks' folders to other users yet");
+            sleep(REMINDER_INTERVAL).await;
+        }
+    });
+    _ = timeout(PROBE_TIMEOUT, close).await;
 }
 
 /// The array cuts a longer write up by itself, but sends the pieces one after another (R31). So an array that is silent

@@ -3,6 +3,7 @@
 use super::access::{Access, Transport};
 use super::activity::Meter;
 use super::home_locks::HomeLock;
+use super::users::Visit;
 use blockpool_block::{DiskId, Volume, VolumeName};
 use blockpool_disk::Aspect;
 use blockpool_host::Export;
@@ -20,6 +21,7 @@ pub struct Opened {
     pub access: Access,
     pub via: Transport,
     pub home_lock: Option<HomeLock>,
+    pub visit: Option<Visit>,
     /// The driver replaces it with its export's.
     pub meter: Arc<Meter>,
     pub _opening: Opening,

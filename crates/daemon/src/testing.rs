@@ -32,6 +32,7 @@ pub fn negotiated(disk: u64, access: Access, via: Transport) -> Negotiated<Opene
         via,
         snapshots: Vec::new(),
         home_lock: None,
+        visit: None,
         meter: Default::default(),
         _opening: Default::default(),
     };

@@ -43,6 +43,18 @@ impl Backing {
         self.store.is_same(&other.store) && self.part == other.part
     }
 
+    /// The same on every machine. Where the file system keeps no time of birth, a removed file's may come again.
+    pub fn identity(&self) -> String {
+        let store = match &self.store {
+            Store::Device { identifier } => format!("device {identifier}"),
+            Store::File { inode, created: Some((seconds, nanos)), .. } => {
+                format!("file {inode} of {seconds}.{nanos:09}")
+            }
+            Store::File { inode, created: None, .. } => format!("file {inode}"),
+        };
+        format!("{store} {}", self.part.as_deref().unwrap_or_default())
+    }
+
     /// Whether a write to one could change the other. Two stores that are built on the same LUN, such as two logical
     /// volumes or two files, are taken to have different parts of it.
     pub fn overlaps(&self, other: &Backing) -> bool {
@@ -70,7 +82,7 @@ impl Backing {
         self.store.is_same(&other.store) && partition(self).zip(partition(other)).is_none_or(|(one, two)| one == two)
     }
 
-    fn at(path: &Path) -> io::Result<Backing> {
+    pub fn at(path: &Path) -> io::Result<Backing> {
         let attributes = Attributes::at(path)?;
         if attributes.kind() == FileType::BlockDevice {
             return Backing::of_device(&sysfs_folder(attributes.device_numbers()));

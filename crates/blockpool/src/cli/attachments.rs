@@ -29,6 +29,9 @@ pub async fn run(operator: &Operator, config: &Config, command: AttachmentComman
         AttachmentCommand::Attach(arguments) => attach(operator, config, arguments).await?,
         AttachmentCommand::Detach { disk, token } => operator.detach(&disk, token).await?,
         AttachmentCommand::Handover { disk, token, to } => {
+            if let Some(incoming) = to {
+                operator.ensure_source_has_not_run(&disk, incoming).await?;
+            }
             let handover = token.map(Handover::From).or(to.map(Handover::To)).expect("the grammar requires one");
             operator.handover(&disk, handover).await?
         }

@@ -66,9 +66,7 @@ impl Operator {
     /// For a command that is about to discard the disk's content.
     pub(super) async fn ensure_unused(&self, disk: &DiskRecord, head: &Head, if_attached: IfAttached) -> Result<()> {
         let (name, Some(attachment)) = (&disk.name, head.attachments.iter().next()) else { return Ok(()) };
-        if let Some(host) = self.host_with_client(head).await? {
-            bail!("disk {name} is in use on {host}; stop its VM first");
-        }
+        self.ensure_known_unused(name, head).await?;
         if if_attached == IfAttached::Refuse {
             let host = name_of(attachment.host, self.etcd.host(attachment.host).await?.as_ref());
             bail!(

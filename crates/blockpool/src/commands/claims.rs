@@ -38,6 +38,21 @@ impl fmt::Display for AlreadyExists {
 
 impl std::error::Error for AlreadyExists {}
 
+/// Another command holds the name's claim.
+#[derive(Debug)]
+struct Contested(String);
+
+impl fmt::Display for Contested {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+/// Whether a command has made nothing only because another has the name.
+pub(crate) fn is_lost_name(error: &anyhow::Error) -> bool {
+    error.is::<AlreadyExists>() || error.is::<Contested>()
+}
+
 /// What has become of the claim that another run had left.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Settled {
@@ -259,6 +274,10 @@ impl Claims<'_> {
         {
             notice(&format!("only etcd will remember that a disk was named {name}: {why}"));
         }
+        // A repeated run may find the identity ended. Without the note, an adoption only needs the operator's word.
+        if (&claim.stage, claim.fate) == (&Stage::RemovingDisk, Fate::Kept) {
+            _ = former_names::remember_heir(self.array, name, claim.volume).await;
+        }
     }
 
     /// Touches only what has the claim's identity, so it does no harm however late it comes (R19).
@@ -313,7 +332,9 @@ impl Claims<'_> {
 /// The refusal for a name that another command holds. Repeating that command destroys nothing that it had not named.
 pub(super) fn busy(name: &str, claim: &Claim) -> anyhow::Error {
     let command = claim.command_line(name);
-    anyhow!("another command is working on the name {name}; if it was interrupted, run it again: `{command}`")
+    anyhow!(Contested(format!(
+        "another command is working on the name {name}; if it was interrupted, run it again: `{command}`"
+    )))
 }
 
 /// The refusal for a file that an import or a restore of an earlier cluster was filling.
@@ -326,5 +347,5 @@ pub(super) fn unfilled(name: &str, id: VolumeId) -> String {
 }
 
 fn taken_over(claimed: &Claimed) -> anyhow::Error {
-    anyhow!("another command has taken the name {} over before this one had finished", claimed.name)
+    anyhow!(Contested(format!("another command has taken the name {} over before this one had finished", claimed.name)))
 }

@@ -8,20 +8,61 @@
 //! The array gets a copy afterwards, which counts wherever etcd has no such key.
 
 use super::image_names::UsedName;
+use super::in_use::ANSWER_TO_DISCARD_WITHIN;
 use super::{NameReuse, Operator};
 use anyhow::{Result, ensure};
 use blockpool_array::former_names;
-use blockpool_cluster::etcd::{Claimed, FormerDisk};
+use blockpool_cluster::etcd::{Claim, Claimed, FormerDisk, HostEntry, Named, Stage};
+use blockpool_cluster::links::TokenUser;
+use futures::future::join_all;
+use tokio::time::timeout;
 
 /// How a command comes by the content that it gives a name.
 #[derive(Clone, Copy)]
 pub(super) enum Heir {
     New,
-    /// After a release, this is the disk's own volume.
+    /// After a release, this may be the disk's own volume.
     Adopted,
 }
 
+/// Who would reconnect to the next disk of a name. Of two hosts' answers, the greater counts.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Readers {
+    None,
+    Unknown,
+    /// One's process and host.
+    On(String),
+}
+
 impl Operator {
+    /// For a manager that uses names again with no operator's word. It asks no host about a name that is new, or in use.
+    pub(crate) async fn readers_of_former(&self, name: &str) -> Result<Readers> {
+        if self.former_disk(name).await?.is_none() || self.has_disk(name).await? {
+            return Ok(Readers::None);
+        }
+        let ask = async |host: &HostEntry| {
+            let question = async { self.contacts.client(host.address).await.ok()?.reader_of(name).await.ok() };
+            match timeout(ANSWER_TO_DISCARD_WITHIN, question).await.ok().flatten() {
+                Some(TokenUser::Nobody) => Readers::None,
+                Some(TokenUser::Idle { pid }) => Readers::On(format!("process {pid} on {}", host.name)),
+                _ => Readers::Unknown,
+            }
+        };
+        let hosts = self.etcd.hosts().await?;
+        let questions = Vec::from_iter(hosts.iter().filter(|host| !host.retired && !host.powered_off).map(ask));
+        Ok(join_all(questions).await.into_iter().max().unwrap_or(Readers::None))
+    }
+
+    /// Publishes or clears what a command has begun to make under this name, if anything.
+    pub(crate) async fn settle_half_made(&self, name: &str) -> Result<()> {
+        if let Some(found) = self.etcd.name(name).await?
+            && let Named::Claimed(left @ Claim { stage: Stage::Making | Stage::Undoing, .. }) = &found.named
+        {
+            self.claims().settle(&found, left).await?;
+        }
+        Ok(())
+    }
+
     /// Call this as soon as the name is claimed. It gives the name back if it refuses.
     pub(super) async fn ensure_no_reader_awaits(&self, claimed: &Claimed, heir: Heir) -> Result<()> {
         self.ensure_no_reader_awaits_with(claimed, heir, self.name_reuse).await
@@ -34,10 +75,6 @@ impl Operator {
         reuse: NameReuse,
     ) -> Result<()> {
         let name = &claimed.name;
-        let may_inherit = |former: FormerDisk| match heir {
-            Heir::New => false,
-            Heir::Adopted => former.was_released,
-        };
         let check = async {
             if let Heir::New = heir {
                 self.ensure_is_no_left_out_name(name).await?;
@@ -46,8 +83,9 @@ impl Operator {
                 return Ok(());
             }
             let Some(former) = self.former_disk(name).await? else { return Ok(()) };
+            let may_be_heir = matches!(heir, Heir::Adopted) && former.was_released;
             ensure!(
-                may_inherit(former),
+                may_be_heir && former_names::has_its_heir(&self.array, name).await?,
                 UsedName(format!(
                     "an earlier disk was named {name}, and a client that still reads it by that name would reconnect to \
                      this one; choose another name, or make sure that there is none and add --reuse-name"

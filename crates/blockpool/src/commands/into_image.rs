@@ -13,7 +13,7 @@ use blockpool_store::Description;
 
 impl Operator {
     /// The disk goes only once the image is whole, so one of them always has the data.
-    pub(crate) async fn turn_into_image(&self, name: &str, image: &str) -> Result<()> {
+    pub(crate) async fn turn_into_image(&self, name: &str, image: &str, overlays: Overlays) -> Result<()> {
         let disk = self.disk(name).await?;
         let (head, description) = self.detach_for_copy(&disk, image).await?;
         let from = FromDisk { disk: name.into(), snapshot: None, tolerance: Default::default() };
@@ -24,7 +24,7 @@ impl Operator {
                 Ok(closed) => closed,
                 Err(refusal) => {
                     if self.is_intact(name).await? {
-                        self.remove_image(image, Fate::Deleted, Overlays::Protect).await?;
+                        self.remove_image(image, Fate::Deleted, overlays).await?;
                     }
                     return Err(refusal);
                 }

@@ -72,6 +72,6 @@ impl Operator {
         for left_out in &left_out {
             self.ensure_is_no_clone(left_out, image).await?;
         }
-        if overlays == Overlays::Protect { self.ensure_no_overlays(image, &left_out).await } else { Ok(()) }
+        self.ensure_no_overlays(image, &left_out, overlays).await
     }
 }

@@ -90,7 +90,7 @@ impl Operator {
             if record.next_origin.is_none() && !has_run(&head.attachments) {
                 return Ok(false);
             }
-            self.ensure_unused(record, head, IfAttached::Proceed).await.map(|()| true)
+            self.ensure_not_running(&record.name, head).await.map(|()| true)
         };
         self.auto_reset(name, is_due).await.map(drop)
     }

@@ -1,12 +1,16 @@
-//! Which hosts still run, before a reopen gives anything up (R28).
+//! Which hosts still run, before a reopen or a delete gives anything up (R28, R34).
 
-use super::Operator;
 use super::contacts::{Answer, TIMED_OUT};
+use super::heads::Glance;
+use super::{Operator, some_of};
 use anyhow::{Result, ensure};
-use blockpool_block::Incarnation;
-use blockpool_cluster::etcd::HostEntry;
+use blockpool_block::{DiskId, Incarnation};
+use blockpool_cluster::etcd::{HostEntry, host_id};
 use blockpool_cluster::links::HostStatus;
+use blockpool_disk::Head;
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -17,6 +21,8 @@ use tokio::time::{sleep, timeout};
 /// Time enough for a host that has just died to lose its membership.
 const SETTLED_WITHIN: Duration = Duration::from_secs(5);
 const CONNECTED_WITHIN: Duration = Duration::from_secs(1);
+/// A daemon takes up to 2 s to see a call on the array, and 4 s to give up on a silent etcd. This is twice that.
+pub(super) const SILENT_AFTER: Duration = Duration::from_secs(12);
 const POLL: Duration = Duration::from_millis(200);
 
 /// Unlike a survey it includes hosts that aren't members, since one that is cut off from etcd keeps its logs.
@@ -34,8 +40,10 @@ struct Called {
 enum Silence {
     /// Its machine takes a call that nobody answers, which it would refuse if the daemon had ended.
     Paused,
-    /// It ran on this machine and its port is free, or the operator or the fence agent says that it is gone.
+    /// It ran on this machine and its port is free, or the operator or the fence agent says that it is off.
     Ended,
+    /// The operator has taken it for gone.
+    Forgotten,
     /// A machine that is frozen or cut off looks just like one that is off, and a firewall refuses a call just as a
     /// machine does whose daemon has ended.
     Unexplained,
@@ -49,17 +57,82 @@ impl Operator {
             let waited = start.elapsed();
             let (hosts, members) = (self.etcd.hosts().await?, self.contacts.members_now().await?);
             let replaced: Vec<HostEntry> = hosts.iter().flat_map(HostEntry::predecessors).collect();
-            let hosts = hosts.into_iter().filter(|host| members.contains_key(&host.id) || !host.retired);
+            let hosts = hosts
+                .into_iter()
+                .filter(|host| members.contains_key(&host.id) || !host.retired || holders.contains(&host.id));
             let call = |entry: HostEntry| self.call(members.contains_key(&entry.id), entry);
             let mut roll_call = RollCall(join_all(hosts.chain(replaced).map(call)).await);
             let is_settled = roll_call.0.iter().all(|host| !host.is_member || host.status.is_ok());
             if is_settled || waited >= SETTLED_WITHIN {
+                self.doubt_forgotten(&mut roll_call, holders).await;
                 let is_holder = |host: &&mut Called| holders.contains(&host.entry.id);
                 join_all(roll_call.0.iter_mut().filter(is_holder).map(|host| self.ask_agent_about(host))).await;
                 return Ok(roll_call);
             }
             sleep(POLL).await;
         }
+    }
+
+    /// An owner and its peers renew each other's leases, and never look at the head while they do. So one of them must
+    /// hear of a delete, or have ended.
+    pub(super) async fn ensure_holders_would_stop(&self, disk: DiskId, head: &Head) -> Result<()> {
+        let (holders, mut silent) = (Vec::from_iter(head.holders()), RollCall(Vec::new()));
+        let mut calls = FuturesUnordered::from_iter(holders.iter().map(|holder| self.call_if_unheard(*holder)));
+        while let Some(called) = calls.next().await {
+            let Some(called) = called? else { return Ok(()) };
+            silent.0.push(called);
+        }
+        if holders.is_empty() || Glance::at(&self.array).is_rescued(disk, head).await {
+            return Ok(());
+        }
+        self.doubt_forgotten(&mut silent, &holders).await;
+        join_all(silent.0.iter_mut().map(|host| self.ask_agent_about(host))).await;
+        ensure!(
+            silent.0.iter().any(|host| matches!(host.silence, Some(Silence::Ended | Silence::Forgotten))),
+            "no host that holds it answers ({}), and they may still serve it; reconnect one, or start its daemon if that \
+             has ended, or if it is off run `blockpool fence HOST --powered-off`",
+            some_of(&Vec::from_iter(silent.0.iter().map(|host| &host.entry.name)))
+        );
+        Ok(())
+    }
+
+    /// None if that daemon answers, or is known to have ended.
+    async fn call_if_unheard(&self, daemon: Incarnation) -> Result<Option<Called>> {
+        let Some(latest) = self.etcd.host(daemon.host).await? else { return Ok(None) };
+        let Some(entry) = latest.predecessors().chain([latest.clone()]).find(|it| it.id == daemon) else {
+            return Ok(None);
+        };
+        // Many disks share this answer.
+        if self.contacts.status(entry.address).await.is_ok() {
+            return Ok(None);
+        }
+        let called = self.call(false, entry).await;
+        Ok(Some(called).filter(|it| !matches!(it.silence, None | Some(Silence::Ended))))
+    }
+
+    /// A rack that is cut off looks gone, and may have been forgotten for that. Its hosts still answer through the array.
+    async fn doubt_forgotten(&self, roll_call: &mut RollCall, holders: &[Incarnation]) {
+        let is_meant =
+            |host: &&mut Called| host.silence == Some(Silence::Forgotten) && holders.contains(&host.entry.id);
+        let forgotten = Vec::from_iter(roll_call.0.iter_mut().filter(is_meant));
+        if forgotten.is_empty() {
+            return;
+        }
+        let heard = self.heard_through_array.get_or_try_init(|| self.listen_through_array()).await;
+        for host in forgotten {
+            if !heard.as_ref().is_ok_and(|heard| !heard.contains(&host.entry.id)) {
+                host.silence = Some(Silence::Unexplained);
+            }
+        }
+    }
+
+    async fn listen_through_array(&self) -> Result<Vec<Incarnation>> {
+        let daemon = |name: &str, run| Incarnation { host: host_id(name), run };
+        let call = self.notices.call().await?;
+        sleep(SILENT_AFTER).await;
+        let answers = self.notices.answers(call).await;
+        _ = self.notices.withdraw(call).await;
+        Ok(answers?.iter().map(|answer| daemon(&answer.host, answer.run)).collect())
     }
 
     /// Whether one of these hosts is a member, or answers although it is not.
@@ -96,7 +169,8 @@ impl Operator {
             {
                 Silence::Ended
             }
-            _ if entry.retired || entry.powered_off => Silence::Ended,
+            _ if entry.powered_off => Silence::Ended,
+            _ if entry.retired => Silence::Forgotten,
             _ => Silence::Unexplained,
         };
         Called { entry, is_member, silence: Some(silence), status: Err(why) }

@@ -10,7 +10,13 @@ use crate::commands::{AttachMode, AttachOptions};
 use crate::manager::ending::{end, resume_retries};
 use crate::manager::ledger::{Held, Step};
 use crate::manager::site::Site;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use blockpool_block::Token;
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// A poll reads the configurations of all of the node's VMs, and a copy may take hours.
+const POLL: Duration = Duration::from_secs(1);
 
 pub enum Purpose {
     /// A copy, a restore, a backup, a resize or a hot-plug. A VM may be running on the volume.
@@ -28,10 +34,12 @@ pub async fn activate(site: &Site, node: &Node, volume: &Volume, purpose: Purpos
     }
     resume_retries(site)?;
     let (earlier, attachments) = (site.ledger.held(disk)?, operator.attachments_of(disk).await?);
+    // Proxmox rewrites a cloud-init volume under the running VM, which only reads it.
+    let mut multi_conn = volume.name.is_cloud_init();
     let (mode, source) = match purpose {
         Purpose::Use if attachments.iter().any(|it| earlier.iter().any(|held| held.token == it.token)) => return Ok(()),
         Purpose::Use => {
-            // That it has no client would not do, since a VM has none while its daemon restarts.
+            // An attach takes the disk from a host that is silent, which only a VM's start may do.
             ensure!(
                 attachments.is_empty()
                     || node.vms()?.contains(&volume.name.owner)
@@ -39,6 +47,11 @@ pub async fn activate(site: &Site, node: &Node, volume: &Volume, purpose: Purpos
                 "volume {volume} is attached, and its VM is not on this node; run this on that VM's node, or see \
                  `blockpool disk list` and `blockpool disk detach`"
             );
+            if let Some((vm, _)) = node.client_of(volume)? {
+                bail!("VM {vm} has lost volume {volume}; stop it, and start it afresh");
+            }
+            // Several tasks may copy a stopped VM's volume at once. The VM gets a token of its own when it starts.
+            multi_conn |= !node.users_of(volume)?.is_empty() && node.running_users_of(volume)?.is_empty();
             (AttachMode::Start, None)
         }
         Purpose::Start => (AttachMode::Start, None),
@@ -55,24 +68,56 @@ pub async fn activate(site: &Site, node: &Node, volume: &Volume, purpose: Purpos
             (AttachMode::Incoming { from: Some(from) }, Some(source.token))
         }
     };
-    // Proxmox rewrites a cloud-init volume under the running VM, which only reads it.
-    let multi_conn = volume.name.is_cloud_init();
+    // A volume that is plugged in may be in no configuration yet.
+    let is_for_running_vm = node.is_running(volume.name.owner)? && node.vms()?.contains(&volume.name.owner)
+        || !node.running_users_of(volume)?.is_empty();
+    let plug = is_for_running_vm && node.client_of(volume)?.is_none();
     let options = AttachOptions { name: Some(ATTACHMENT_NAME.into()), mode, multi_conn, ..site.attach_options() };
     let token = operator.attach(disk, options).await?.token;
     site.ledger.hold(disk, &Held { disk: disk.clone(), token })?;
+    if plug {
+        operator.plug(&site.attach_options().host, &volume.export(None)).await?;
+    }
     end(site, disk, earlier, Step::Detach).await?;
     source.map_or(Ok(()), |source| watch::start(site, node, volume, source, token))
 }
 
 /// It decides without the cluster, so that the step is owed even if that is down.
 pub async fn deactivate(site: &Site, node: &Node, volume: &Volume) -> Result<()> {
-    let disk = &volume.stored();
-    let (held, users) = (site.ledger.held(disk)?, node.users_of(volume)?);
-    for vm in &users {
-        if node.is_running(*vm)? {
-            return Ok(());
+    for Held { token, .. } in site.ledger.held(&volume.stored())? {
+        if !try_to_end(site, node, volume, token).await? {
+            watch::spawn_for(site, node, volume, "deactivate", &[token])?;
         }
     }
+    Ok(())
+}
+
+/// A failed migration's target is deactivated while its QEMU is still ending, and no later call comes.
+pub async fn end_once_unused(site: &Site, node: &Node, volume: &Volume, token: Token) -> Result<()> {
+    while !try_to_end(site, node, volume, token).await? {
+        sleep(POLL).await;
+    }
+    Ok(())
+}
+
+/// False while the token is held by a process that is no VM of this node: another task's copy, or a migration's target.
+async fn try_to_end(site: &Site, node: &Node, volume: &Volume, token: Token) -> Result<bool> {
+    let disk = &volume.stored();
+    let held = Vec::from_iter(site.ledger.held(disk)?.into_iter().filter(|held| held.token == token));
+    if held.is_empty() || !node.running_users_of(volume)?.is_empty() {
+        return Ok(true);
+    }
+    for pid in blockpool_daemon::holders_here(&site.socket, token).context("can't read the daemon's notes")? {
+        // A VM of this node has had the volume unplugged. If it had no connection then, the daemon has not seen that.
+        if !node.is_own_vm(pid)? {
+            return Ok(false);
+        }
+    }
+    // A migrating VM's configuration may have arrived since the first look.
+    if !node.running_users_of(volume)?.is_empty() {
+        return Ok(true);
+    }
     // A VM that is still this node's may have run since it sent its memory, so it hands nothing over (A6).
-    end(site, disk, held, if users.is_empty() { Step::Leave } else { Step::Detach }).await
+    let step = if node.users_of(volume)?.is_empty() { Step::Leave } else { Step::Detach };
+    end(site, disk, held, step).await.map(|()| true)
 }

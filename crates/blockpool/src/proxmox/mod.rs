@@ -2,6 +2,7 @@
 
 mod activation;
 mod monitor;
+mod naming;
 mod node;
 mod resize;
 mod storage;
@@ -37,6 +38,13 @@ pub enum Command {
         volume: VolumeName,
         source: Token,
         incoming: Token,
+    },
+    /// End a deactivated volume's token once no process holds it
+    Deactivate {
+        #[command(flatten)]
+        place: Place,
+        volume: VolumeName,
+        token: Token,
     },
     /// Repeat the handovers and detaches that have failed, until they succeed
     Retry,
@@ -86,6 +94,9 @@ impl Command {
             Command::Call { place, call } => return Ok(Some(answer(&site()?, place, call).await?.to_string())),
             Command::Watch { place: Place { root, storage }, volume, source, incoming } => {
                 logged(watch::watch(&site()?, &Node::at(root), &storage.volume(volume), source, incoming).await)?;
+            }
+            Command::Deactivate { place: Place { root, storage }, volume, token } => {
+                logged(activation::end_once_unused(&site()?, &Node::at(root), &storage.volume(volume), token).await)?;
             }
             Command::Retry => logged(ending::retry(config, Manager::Proxmox).await)?,
         }

@@ -1,9 +1,11 @@
 //! What Proxmox's files say of the VMs on this node. A VM belongs to the node whose folder has its configuration.
 
+use super::monitor::Monitor;
 use super::volume::{VmId, Volume};
 use crate::manager::ledger::unless_missing;
 use anyhow::{Context, Result};
-use rustix::process::{Flock, FlockType, fcntl_getlk};
+use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
+use serde_json::json;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -48,15 +50,51 @@ impl Node {
         Ok(users)
     }
 
+    pub fn running_users_of(&self, volume: &Volume) -> Result<Vec<VmId>> {
+        let mut running = Vec::new();
+        for vm in self.users_of(volume)? {
+            running.extend(self.is_running(vm)?.then_some(vm));
+        }
+        Ok(running)
+    }
+
+    /// The running VM that has the volume open, and QEMU's name for that connection.
+    pub fn client_of(&self, volume: &Volume) -> Result<Option<(VmId, String)>> {
+        let in_uri = format!("/{}?", volume.export(None));
+        for vm in self.running_users_of(volume)? {
+            let all = Monitor::connect(&self.monitor_of(vm))?.run("query-named-block-nodes", json!({}))?;
+            let mut clients = all.as_array().into_iter().flatten().filter(|it| it["drv"] == "nbd");
+            let ours = clients.find(|it| it["file"].as_str().is_some_and(|uri| uri.contains(&in_uri)));
+            if let Some(name) = ours.and_then(|it| it["node-name"].as_str()) {
+                return Ok(Some((vm, name.into())));
+            }
+        }
+        Ok(None)
+    }
+
     pub fn monitor_of(&self, vm: VmId) -> PathBuf {
         self.0.join(RUNNING).join(format!("{vm}.qmp"))
     }
 
-    /// QEMU locks its PID file for as long as it lives.
     pub fn is_running(&self, vm: VmId) -> Result<bool> {
+        Ok(self.lock_of(vm)?.is_some())
+    }
+
+    /// Whether that process is the QEMU of a VM whose configuration is here.
+    pub fn is_own_vm(&self, pid: i32) -> Result<bool> {
+        for vm in self.vms()? {
+            if self.lock_of(vm)?.is_some_and(|lock| lock.pid == Pid::from_raw(pid)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// QEMU locks its PID file for as long as it lives.
+    fn lock_of(&self, vm: VmId) -> Result<Option<Flock>> {
         let path = self.0.join(RUNNING).join(format!("{vm}.pid"));
         let lock = File::open(&path).and_then(|file| Ok(fcntl_getlk(file, &Flock::from(FlockType::WriteLock))?));
-        Ok(unless_missing(&path, lock)?.flatten().is_some())
+        Ok(unless_missing(&path, lock)?.flatten())
     }
 }
 

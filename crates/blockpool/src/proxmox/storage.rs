@@ -1,12 +1,16 @@
 //! Listing, making, changing and freeing a storage's volumes.
 
-use super::volume::{Kind, StorageId, VmId, VolumeName};
+use super::naming::{ensure_has_no_reader, make_numbered};
+use super::volume::{Kind, StorageId, VmId, Volume, VolumeName, is_volume};
 use crate::commands::{CloneSource, IfAttached, Layout, NameReuse, Operator, Overlays};
 use anyhow::{Context, Result, ensure};
 use blockpool_cluster::etcd::{Fate, Name, Named};
 use clap::Subcommand;
 use serde::Serialize;
 use serde_json::{Value, json};
+
+/// Proxmox's volumes are always raw, so a qcow2 header in one is only its guest's data.
+const OVERLAYS: Overlays = Overlays::ProtectUnlessRaw(is_volume);
 
 #[derive(Subcommand)]
 pub enum Call {
@@ -49,6 +53,11 @@ pub enum Call {
         volume: VolumeName,
         snapshot: String,
     },
+    /// Fail unless that snapshot is sound. Proxmox asks this of all of a VM's volumes before it rolls any back
+    CanRevert {
+        volume: VolumeName,
+        snapshot: String,
+    },
     DeleteSnapshot {
         volume: VolumeName,
         snapshot: String,
@@ -72,7 +81,7 @@ struct Row {
 
 impl Storage {
     pub fn new(operator: Operator, id: StorageId) -> Storage {
-        // Proxmox gives a destroyed VM's number to the next. It opens no disk by its plain name, and makes no overlays.
+        // In the place of an operator's word, `naming` asks the hosts.
         Storage { operator: operator.with_name_reuse(NameReuse::Allow), id }
     }
 
@@ -95,9 +104,11 @@ impl Storage {
                 return Ok(json!(self.allocate(owner, size_bytes, volume).await?.to_string()));
             }
             Call::Clone { template, owner } => {
-                let name = self.free_name(owner).await?;
-                let clone = [(self.stored(&name), self.stored(&template))];
-                operator.clone_disks(&clone, Layout::Layered, CloneSource::Checked).await?;
+                let make = async |volume: &Volume| {
+                    let clone = [(volume.stored(), self.stored(&template))];
+                    operator.clone_disks(&clone, Layout::Layered, CloneSource::Checked).await
+                };
+                let name = make_numbered(operator, &self.id, owner, make).await?;
                 return Ok(json!(format!("{template}/{name}")));
             }
             Call::Template { volume } => return Ok(json!(self.make_template(&volume).await?.to_string())),
@@ -110,6 +121,9 @@ impl Storage {
                 let all = operator.list_snapshots(&self.stored(&volume)).await?;
                 ensure!(all.iter().any(|it| it.name == snapshot), "volume {volume} has no snapshot {snapshot:?}");
             }
+            Call::CanRevert { volume, snapshot } => {
+                operator.ensure_can_revert(&self.stored(&volume), &snapshot).await?
+            }
             Call::DeleteSnapshot { volume, snapshot } => {
                 operator.delete_snapshot(&self.stored(&volume), &snapshot).await?;
             }
@@ -118,21 +132,22 @@ impl Storage {
     }
 
     async fn allocate(&self, owner: VmId, size_bytes: u64, name: Option<VolumeName>) -> Result<VolumeName> {
-        let name = match name {
-            Some(name) => name,
-            None => self.free_name(owner).await?,
-        };
+        let make =
+            async |volume: &Volume| self.operator.create_disk(&volume.stored(), size_bytes, Layout::Layered).await;
+        let Some(name) = name else { return make_numbered(&self.operator, &self.id, owner, make).await };
         ensure!((name.kind, name.owner) == (Kind::Disk, owner), "the name {name} must begin with vm-{owner}-");
         let twin = name.as_kind(Kind::Template);
         ensure!(self.find(&twin).await?.is_none(), "there is a volume {twin}; choose another name than {name}");
-        self.operator.create_disk(&self.stored(&name), size_bytes, Layout::Layered).await.map(|()| name)
+        let volume = self.id.volume(name);
+        ensure_has_no_reader(&self.operator, &volume).await?;
+        make(&volume).await.map(|()| volume.name)
     }
 
     async fn make_template(&self, name: &VolumeName) -> Result<VolumeName> {
         ensure!(name.kind == Kind::Disk, "{name} is a template's volume already");
         let (disk, template) = (self.stored(name), name.as_kind(Kind::Template));
         if self.find(&template).await?.is_none() {
-            return self.operator.turn_into_image(&disk, &self.stored(&template)).await.map(|()| template);
+            return self.operator.turn_into_image(&disk, &self.stored(&template), OVERLAYS).await.map(|()| template);
         }
         // Its VM may have run since.
         ensure!(
@@ -144,22 +159,30 @@ impl Storage {
         self.free(name).await.map(|()| template)
     }
 
-    /// Proxmox leaves volumes active that no VM uses, so only a client keeps a disk from being freed.
+    /// Proxmox leaves volumes active that no VM uses, so a token alone keeps no disk from being freed.
     async fn free(&self, name: &VolumeName) -> Result<()> {
         let stored = self.stored(name);
         match name.kind {
             _ if self.operator.find_name(&stored).await?.is_none() => Ok(()),
             Kind::Disk => self.operator.delete_disks(&[stored], IfAttached::Proceed).await,
-            Kind::Template => self.operator.remove_image(&stored, Fate::Deleted, Overlays::Protect).await,
+            Kind::Template => {
+                self.settle_clones_of(&stored).await?;
+                self.operator.remove_image(&stored, Fate::Deleted, OVERLAYS).await
+            }
         }
     }
 
-    /// It passes over names that are half made, and over those of the VM's templates.
-    async fn free_name(&self, owner: VmId) -> Result<VolumeName> {
-        let names = self.names(Some(owner)).await?;
-        let taken = Vec::from_iter(names.iter().filter_map(|it| Some(self.id.name_of(&it.name)?.as_kind(Kind::Disk))));
-        let mut candidates = (0..=taken.len()).map(|number| VolumeName::numbered(owner, number));
-        Ok(candidates.find(|name| !taken.contains(name)).expect("there are more candidates than names"))
+    /// Proxmox can't see a clone that is half made, and so could never free it.
+    async fn settle_clones_of(&self, template: &str) -> Result<()> {
+        let Some(Name { named: Named::Image(image), .. }) = self.operator.find_name(template).await? else {
+            return Ok(());
+        };
+        for found in self.names(None).await? {
+            if matches!(&found.named, Named::Claimed(claim) if claim.image == Some(image.id)) {
+                self.operator.settle_half_made(&found.name).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn names(&self, owner: Option<VmId>) -> Result<Vec<Name>> {

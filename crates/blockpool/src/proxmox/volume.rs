@@ -93,6 +93,11 @@ impl Volume {
     }
 }
 
+/// Whether that disk or image is a volume of any Proxmox storage.
+pub fn is_volume(stored: &str) -> bool {
+    stored.rsplit_once('.').is_some_and(|(_, name)| VolumeName::parse(name).is_some())
+}
+
 fn is_word(text: &str, marks: &[u8]) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || marks.contains(&byte))
 }

@@ -21,8 +21,17 @@ const POLL: Duration = Duration::from_millis(50);
 const ASK_EVERY: Duration = Duration::from_secs(30);
 
 pub fn start(site: &Site, node: &Node, volume: &Volume, source: Token, incoming: Token) -> Result<()> {
+    spawn_for(site, node, volume, "watch", &[source, incoming])
+}
+
+/// Runs a subcommand that outlives the plug-in's call.
+pub fn spawn_for(site: &Site, node: &Node, volume: &Volume, subcommand: &str, tokens: &[Token]) -> Result<()> {
     let place = [format!("--root={}", node.root().display()), format!("--storage={}", volume.storage)];
-    spawn(site, "watch", place.into_iter().chain([volume.name.to_string(), source.to_string(), incoming.to_string()]))
+    spawn(
+        site,
+        subcommand,
+        place.into_iter().chain([volume.name.to_string()]).chain(tokens.iter().map(Token::to_string)),
+    )
 }
 
 pub async fn watch(site: &Site, node: &Node, volume: &Volume, source: Token, incoming: Token) -> Result<()> {

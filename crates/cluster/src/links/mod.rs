@@ -13,6 +13,6 @@ mod traffic;
 pub use frame::Splitter;
 pub use health::{ArrayHealth, Trouble};
 pub use hello::{Caller, Greeted, Lane, answer, dial};
-pub use operator::{Answer, HostClient, HostStatus, Question, serve_operator};
+pub use operator::{Answer, HostClient, HostStatus, Question, TokenUser, serve_operator};
 pub use table::{Dial, LinkStats, Links};
 pub use traffic::{ExportTraffic, Reads, Tally, Traffic};

@@ -58,6 +58,20 @@ impl HostStatus {
     }
 }
 
+/// Who uses a token, as far as its host can tell (R34).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TokenUser {
+    Nobody,
+    /// A client that has neither said goodbye nor hung up.
+    Connected,
+    /// A living process that has not hung up, and so may connect again.
+    Idle {
+        pid: i32,
+    },
+    /// A daemon has ended the connection of a client whose process it can't see, as over TCP.
+    Unseen,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Question {
     Status,
@@ -67,7 +81,11 @@ pub enum Question {
     Disk(DiskId, Box<Command>),
     /// A VM is about to ask for this disk by its name, which must work even if etcd has failed by then.
     Expect(Box<DiskRecord>),
-    HasClient(Token),
+    UserOf(Token),
+    /// Who on this host reads a disk of this name, or would reconnect to one?
+    ReaderOf(String),
+    /// A process that has had another token under this export's name may have the present one.
+    Plug(String),
     /// Close the token's connections, so that its client makes a new handshake.
     HangUp(Token),
     /// As a reader would get it. It waits for as long as the disk does.
@@ -91,7 +109,7 @@ pub enum Question {
 pub enum Answer {
     Status(Box<HostStatus>),
     Disk(Box<Result<Outcome, CommandError>>),
-    HasClient(bool),
+    User(TokenUser),
     /// None if it is unreadable.
     FirstBlock(Option<Vec<u8>>),
     Noted,
@@ -142,10 +160,23 @@ impl HostClient {
         Ok(())
     }
 
-    /// Whether the token has a connection there whose client has neither said goodbye nor hung up.
     pub async fn has_client(&self, token: Token) -> io::Result<bool> {
-        let Answer::HasClient(has) = self.ask(Question::HasClient(token)).await? else { return Err(wrong_answer()) };
-        Ok(has)
+        Ok(matches!(self.user_of(token).await?, TokenUser::Connected | TokenUser::Idle { .. }))
+    }
+
+    pub async fn user_of(&self, token: Token) -> io::Result<TokenUser> {
+        let Answer::User(user) = self.ask(Question::UserOf(token)).await? else { return Err(wrong_answer()) };
+        Ok(user)
+    }
+
+    pub async fn reader_of(&self, disk: &str) -> io::Result<TokenUser> {
+        let Answer::User(user) = self.ask(Question::ReaderOf(disk.into())).await? else { return Err(wrong_answer()) };
+        Ok(user)
+    }
+
+    pub async fn plug(&self, export: &str) -> io::Result<()> {
+        let Answer::Noted = self.ask(Question::Plug(export.into())).await? else { return Err(wrong_answer()) };
+        Ok(())
     }
 
     pub async fn hang_up_on(&self, token: Token) -> io::Result<()> {

@@ -10,6 +10,8 @@ pub struct ExportTraffic {
     /// None for an image.
     pub disk: Option<DiskId>,
     pub traffic: Traffic,
+    /// Since the arrival of the latest write of a current token.
+    pub since_last_write: Option<Duration>,
 }
 
 /// Requests that have been answered.

@@ -7,6 +7,7 @@ use crate::array_watch::Probe;
 use crate::clock;
 use crate::home_locks::HomeLock;
 use crate::opened::Opened;
+use crate::users::{Stage, Visit};
 use blockpool_block::{DiskId, VolumeName};
 use blockpool_cluster::socket::{Buffers, Interest, Socket};
 use std::io;
@@ -32,6 +33,7 @@ pub struct Connection {
     /// One for each part of the array that its requests may go to.
     pub probes: Vec<Probe>,
     _home_lock: Option<HomeLock>,
+    visit: Option<Visit>,
     via: Transport,
     pub transmission: Transmission,
     /// Gone once the client has hung up. What it sent before that may still end in a proper goodbye.
@@ -52,7 +54,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(opened: &Opened, mut transmission: Transmission, socket: Socket) -> Connection {
+    pub fn new(opened: &mut Opened, mut transmission: Transmission, socket: Socket) -> Connection {
         let disk = opened.disk();
         transmission.meter = opened.meter.clone();
         let (socket, unread, pause) = (Some(socket), Vec::new(), Pause::NeedsBytes);
@@ -61,6 +63,7 @@ impl Connection {
             disk,
             probes: opened.volumes.iter().cloned().map(Probe::Volume).chain(disk.map(Probe::Folder)).collect(),
             _home_lock: opened.home_lock.clone(),
+            visit: opened.visit.take(),
             via: opened.via,
             transmission,
             socket,
@@ -99,6 +102,9 @@ impl Connection {
     /// Returns the socket if to close it now could cost the client its last replies.
     pub fn end(mut self, shared: &mut Shared) -> Option<Socket> {
         let is_parting = self.pause == Pause::Goodbye && self.is_finished() && self.via == Transport::Tcp;
+        if let (true, Some(visit)) = (self.has_departed(), &mut self.visit) {
+            visit.stage = Stage::Departed;
+        }
         shared.overhead.set(&mut self.overhead, 0);
         self.transmission.end(shared);
         self.socket.filter(|_| is_parting)

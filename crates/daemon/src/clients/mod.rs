@@ -111,9 +111,9 @@ impl Clients {
         buffers: &mut Buffers,
     ) -> io::Result<()> {
         let socket = Socket::new(stream, &self.poller, id.0)?;
-        let Negotiated { export: opened, info, style, contexts } = client;
+        let Negotiated { export: mut opened, info, style, contexts } = client;
         let transmission = Transmission::new(id, info, style, opened.aspects(&contexts), opened.access);
-        let connection = Connection::new(&opened, transmission, socket);
+        let connection = Connection::new(&mut opened, transmission, socket);
         self.by_token.extend(opened.access.token().map(|token| (token, id)));
         if let (Export::Disk(export), Access::Incoming(token)) = (&opened.export, opened.access) {
             self.incoming.insert(id, (export.disk, token));

@@ -509,6 +509,9 @@ impl Transmission {
         let Open { request, arrived, failure, .. } = self.open.remove(open);
         stats.record(&request, now.since(arrived));
         self.meter.record(&request, now.since(arrived));
+        if request.command.changes_content() && failure.is_none() && matches!(self.access, Access::Writer(_)) {
+            self.meter.record_arrival_of_write(arrived);
+        }
         match failure {
             Some(Failure::Unreadable) => self.refuse(request.cookie, Errno::IO, "the array could not be read", stats),
             Some(Failure::Revoked) => {

@@ -324,6 +324,9 @@ fn a_disk_that_waits_for_a_lost_log_is_deleted_without_being_reopened() {
     cluster.kill(Node::Host(0)).unwrap();
     cluster.wait_for_state("vm", "waiting");
     assert!(cluster.fails("disk delete vm").contains("--force"));
+    // Its VM may outlive the daemon.
+    assert!(cluster.fails("disk delete vm --force").contains("host-0 doesn't answer"));
+    wait_until("the host is reported off", || cluster.run(&["fence", "host-0", "--powered-off"]).is_ok());
     cluster.ok("disk delete vm --force");
     assert_no_disks(&cluster);
 }

@@ -27,6 +27,7 @@ mod health;
 mod holes;
 mod identity;
 mod in_and_out;
+mod in_use;
 mod indexes;
 mod interface;
 mod labels;

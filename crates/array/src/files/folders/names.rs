@@ -3,10 +3,12 @@
 use super::super::directory::{Attributes, Directory, if_present};
 use super::super::mount_table;
 use super::super::renames::Renames;
+use crate::files::privacy::FOLDER_MODE;
 use rustix::fs::{Advice, AtFlags, CWD, Dir};
 use rustix::io::Errno;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 pub(super) const HEAD: &str = "head";
@@ -109,7 +111,7 @@ impl<'a> Place<'a> {
 
     /// Durably, if it isn't there.
     pub fn make_folder(&self) -> io::Result<()> {
-        match fs::create_dir(&self.path) {
+        match fs::DirBuilder::new().mode(FOLDER_MODE).create(&self.path) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
             _ => self.parent().sync(),
         }

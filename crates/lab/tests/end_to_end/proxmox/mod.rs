@@ -95,6 +95,41 @@ fn a_running_vm_keeps_its_volume_through_other_tasks_and_a_restart_of_the_daemon
 }
 
 #[test]
+fn a_volume_that_was_unplugged_with_no_connection_is_plugged_in_again() {
+    let cluster = cluster();
+    let [node, ..] = &Pve::nodes(&cluster);
+    let second = node.import(100, &[2; 4096]);
+    let first = node.import(100, &[1; 4096]);
+    let vm = node.start(100, &first, None);
+    let mut drive = node.call(json!(["qemu_blockdev_options", second, "10.0", {}]));
+    drive["node-name"] = "second".into();
+    node.call(json!(["activate_volumes", [second]]));
+    vm.monitor("blockdev-add", drive.clone());
+    cluster.restart(Node::Host(0)).unwrap();
+    vm.monitor("blockdev-del", json!({ "node-name": "second" }));
+    node.deactivate(&second);
+    assert!(attachments(&cluster).is_empty());
+    node.call(json!(["activate_volumes", [second]]));
+    vm.monitor("blockdev-add", drive);
+}
+
+#[test]
+fn a_name_that_proxmox_dictates_is_refused_while_its_former_disk_has_a_reader() {
+    let cluster = cluster();
+    let [node, ..] = &Pve::nodes(&cluster);
+    let allocate = json!(["vdisk_alloc", "pool", 100, "raw", "vm-100-cloudinit", 4096]);
+    let volume = node.text(allocate.clone());
+    let (uri, socket) = (cluster.uri(1, "pool.vm-100-cloudinit"), cluster.path("reader"));
+    let reader = tool("qemu-nbd").args(["--read-only", "-f", "raw", "--socket", &socket, &uri]).start();
+    wait_until("the reader is connected", || cluster.disk("pool.vm-100-cloudinit")["clients"] == 1);
+    cluster.restart(Node::Host(1)).unwrap();
+    node.call(json!(["vdisk_free", volume]));
+    node.refuses(allocate.clone(), "on host-1");
+    drop(reader);
+    assert_eq!(node.text(allocate), volume);
+}
+
+#[test]
 fn a_cloud_init_volume_is_rewritten_under_its_vm() {
     let cluster = cluster();
     let [node, ..] = &Pve::nodes(&cluster);
@@ -137,8 +172,8 @@ fn a_migration_that_fails_hands_nothing_over() {
     // Proxmox doesn't wait for the target's QEMU to end.
     let failed = target.start(100, &volume, Some(source));
     target.deactivate(&volume);
-    assert_eq!(attachments(&cluster), ["current on host-0"]);
     drop(failed);
+    wait_until("the target's token has ended", || attachments(&cluster) == ["current on host-0"]);
 
     // This target never deactivates.
     target.prepare(&[], &volume, Some(source)).succeeds();

@@ -1,0 +1,137 @@
+//! Whether a process uses a disk's tokens (R34). There are three answers, since silence is no evidence.
+
+use super::Operator;
+use super::contacts::name_of;
+use anyhow::{Context, Result, bail};
+use blockpool_block::{Attachment, Token};
+use blockpool_cluster::etcd::HostEntry;
+use blockpool_cluster::links::TokenUser;
+use blockpool_disk::Head;
+use futures::future::try_join_all;
+use std::fmt;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// A host that is dead must not hold up the start of its VMs elsewhere.
+pub(super) const ANSWER_TO_START_WITHIN: Duration = Duration::from_secs(1);
+/// Silence refuses such a command, so a busy host gets longer.
+pub(super) const ANSWER_TO_DISCARD_WITHIN: Duration = Duration::from_secs(5);
+
+/// Of two tokens, the greater answer is the disk's.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum InUse {
+    No,
+    /// Why, and what the operator can do about it.
+    Unknown(String),
+    Yes(User),
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum User {
+    /// It lives, and will connect again for its next request.
+    Idle {
+        host: String,
+        pid: i32,
+    },
+    Connected {
+        host: String,
+    },
+}
+
+impl Operator {
+    /// For a manager that judges all of a VM's disks before it changes any.
+    pub async fn ensure_can_start(&self, disk: &str) -> Result<()> {
+        self.ensure_not_running(disk, &self.head(&self.disk(disk).await?).await?).await
+    }
+
+    /// For a hot-plug: a process on that host that has had an earlier token as `DISK@NAME` may have the present one.
+    pub async fn plug(&self, host: &str, export: &str) -> Result<()> {
+        let address = self.host(host).await?.address;
+        let plug = async { self.contacts.client(address).await.ok()?.plug(export).await.ok() };
+        let plugged = timeout(ANSWER_TO_DISCARD_WITHIN, plug).await.ok().flatten();
+        plugged.with_context(|| format!("can't plug {export} in: {host} doesn't answer"))
+    }
+
+    /// For an operator's handover. A destination writes only once its source has stopped, unless storage is copied too.
+    pub async fn ensure_source_has_not_run(&self, disk: &str, incoming: Token) -> Result<()> {
+        // A handover does nothing if its disk is gone (A6).
+        if !self.has_disk(disk).await? {
+            return Ok(());
+        }
+        let (rows, _) = self.look_at(vec![self.disk(disk).await?]).await?;
+        if rows.iter().flat_map(|row| &row.attachments).any(|it| it.token == incoming && it.source_has_run) {
+            bail!(
+                "the source has written to disk {disk} since the destination's writes began to wait, and those would land \
+                 on newer data; end the destination and run `blockpool disk detach {disk} {incoming}`"
+            );
+        }
+        Ok(())
+    }
+
+    /// For a VM's start. It goes ahead if the answer is unknown, so that a dead host's VMs need no fence. That is safe,
+    /// since the start ends all earlier tokens (A2).
+    pub(super) async fn ensure_not_running(&self, disk: &str, head: &Head) -> Result<()> {
+        match self.in_use(disk, head, ANSWER_TO_START_WITHIN).await? {
+            InUse::Yes(user) => bail!("disk {disk} is in use on {user}; stop its VM first"),
+            InUse::No | InUse::Unknown(_) => Ok(()),
+        }
+    }
+
+    /// For a command that discards the disk's content.
+    pub(super) async fn ensure_known_unused(&self, disk: &str, head: &Head) -> Result<()> {
+        match self.in_use(disk, head, ANSWER_TO_DISCARD_WITHIN).await? {
+            InUse::Yes(user) => bail!("disk {disk} is in use on {user}; stop its VM first"),
+            InUse::Unknown(why) => bail!("disk {disk} may be in use, since {why}"),
+            InUse::No => Ok(()),
+        }
+    }
+
+    pub(super) async fn in_use(&self, disk: &str, head: &Head, limit: Duration) -> Result<InUse> {
+        let questions = Vec::from_iter(head.attachments.iter().map(|it| self.token_in_use(disk, it, limit)));
+        Ok(try_join_all(questions).await?.into_iter().max().unwrap_or(InUse::No))
+    }
+
+    async fn token_in_use(&self, disk: &str, attachment: &Attachment, limit: Duration) -> Result<InUse> {
+        let (token, entry) = (attachment.token, self.etcd.host(attachment.host).await?);
+        let host = name_of(attachment.host, entry.as_ref());
+        let detach = format!("if the VM has ended, run `blockpool disk detach {disk} {token}`");
+        let Some(HostEntry { address, powered_off, retired, .. }) = entry else {
+            return Ok(InUse::Unknown(format!("it is attached on a host that has yet to join this cluster; {detach}")));
+        };
+        let ask = async || self.contacts.client(address).await.ok()?.user_of(token).await.ok();
+        // The first connection may be one to a daemon that has been restarted since.
+        let ask_twice = async {
+            if let Some(user) = ask().await {
+                return Some(user);
+            }
+            self.contacts.hang_up(address).await;
+            ask().await
+        };
+        let user = timeout(limit, ask_twice).await.ok().flatten();
+        if user.is_none() {
+            self.contacts.hang_up(address).await;
+        }
+        Ok(match user {
+            Some(TokenUser::Nobody) => InUse::No,
+            Some(TokenUser::Connected) => InUse::Yes(User::Connected { host }),
+            Some(TokenUser::Idle { pid }) => InUse::Yes(User::Idle { host, pid }),
+            Some(TokenUser::Unseen) => {
+                InUse::Unknown(format!("{host} has lost a client whose process it can't see; {detach}"))
+            }
+            None if powered_off || retired => InUse::No,
+            None => InUse::Unknown(format!(
+                "{host} doesn't answer; bring its daemon back, or if it is off run `blockpool fence {host} \
+                 --powered-off`, or {detach}"
+            )),
+        })
+    }
+}
+
+impl fmt::Display for User {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            User::Idle { host, pid } => write!(formatter, "{host}, by process {pid}, which has yet to reconnect"),
+            User::Connected { host } => formatter.write_str(host),
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! Looks after the users that have no connection: locks their plain disks' volumes, and forgets those that have ended.
+
+use super::home_locks::HomeLocks;
+use super::users::Users;
+use blockpool_block::{Map, Standing};
+use blockpool_cluster::etcd::Etcd;
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// A volume stays locked for up to this long after its idle VM, or that VM's token, has ended.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+pub async fn look_after(users: Users, home_locks: HomeLocks, etcd: Etcd) {
+    // A token that has ended keeps its entry, with no lock.
+    let mut locks = Map::default();
+    loop {
+        users.forget_ended();
+        let awaited = users.awaited_homes();
+        locks.retain(|locked, _| awaited.iter().any(|(_, token, _)| token == locked));
+        for (_, token, home) in &awaited {
+            locks.entry(*token).or_insert_with(|| Some(home_locks.want(home)));
+        }
+        for (disk, token, _) in awaited {
+            if locks[&token].is_some()
+                && let Ok(Some(witness)) = etcd.witness(disk).await
+                && witness.head.attachments.standing(token) == Standing::Revoked
+            {
+                locks.insert(token, None);
+            }
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}

@@ -1,0 +1,177 @@
+//! Which processes use which disks through this host, whether or not they are connected (R34).
+//!
+//! QEMU connects again only for a request, so an idle VM may have no connection for hours after a daemon's restart. A
+//! client therefore stays a user until it has itself hung up, or its process has ended.
+
+mod notebook;
+mod process;
+
+pub use notebook::Note;
+pub use process::Process;
+
+use blockpool_block::{DiskId, Map, Token, Volume};
+use blockpool_cluster::links::TokenUser;
+use notebook::Notebook;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+#[derive(Clone)]
+pub struct Users(Arc<Mutex<State>>);
+
+struct State {
+    notebook: Notebook,
+    users: Map<u64, User>,
+}
+
+struct User {
+    note: Note,
+    visits: usize,
+    /// A daemon has ended one of its connections, and it has not hung up since. So it may come back.
+    is_awaited: bool,
+}
+
+/// One connection of a user, from its handshake on.
+pub struct Visit {
+    users: Users,
+    number: u64,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Copy)]
+pub enum Stage {
+    Handshake,
+    Connected,
+    /// The client has said goodbye or hung up.
+    Departed,
+}
+
+/// The living processes of this machine that hold the token. It goes by the notes, and so needs neither daemon nor etcd.
+pub fn holders_here(socket: &Path, token: Token) -> io::Result<Vec<i32>> {
+    let notes = notebook::read(&folder_beside(socket))?.into_iter().filter_map(|(_, note)| note);
+    let processes = notes.filter(|note| note.token == Some(token)).filter_map(|note| note.process);
+    Ok(processes.filter(|process| !process.has_ended()).map(|process| process.pid).collect())
+}
+
+fn folder_beside(socket: &Path) -> PathBuf {
+    socket.with_added_extension("users")
+}
+
+impl Users {
+    pub fn beside(socket: &Path) -> io::Result<Users> {
+        let (notebook, notes) = Notebook::open(folder_beside(socket))?;
+        let users = notes.into_iter().map(|(number, note)| (number, User { note, visits: 0, is_awaited: true }));
+        Ok(Users(Arc::new(Mutex::new(State { notebook, users: users.collect() }))))
+    }
+
+    /// The note is in its file when this returns. A process that comes back by a name is refused if that has come to mean
+    /// another token, since its memory doesn't fit the disk any more.
+    pub async fn admit(&self, note: Note) -> Result<Visit, String> {
+        let (number, written) = {
+            let mut state = self.state();
+            let number = state.enter(&note)?;
+            (number, state.notebook.put(number, note))
+        };
+        let visit = Visit { users: self.clone(), number, stage: Stage::Handshake };
+        _ = written.await;
+        Ok(visit)
+    }
+
+    /// For a token that has no connection.
+    pub fn awaited_user(&self, token: Token) -> TokenUser {
+        self.user(|it| it.is_awaited && it.note.token == Some(token))
+    }
+
+    /// Who has, or would ask again for, a disk of this name without a token.
+    pub fn reader_of(&self, name: &str) -> TokenUser {
+        self.user(|it| it.note.export.split('/').next() == Some(name))
+    }
+
+    fn user(&self, is_meant: impl Fn(&User) -> bool) -> TokenUser {
+        let processes = self.processes(is_meant);
+        match processes.iter().flatten().find(|process| !process.has_ended()) {
+            Some(process) => TokenUser::Idle { pid: process.pid },
+            None if processes.contains(&None) => TokenUser::Unseen,
+            None => TokenUser::Nobody,
+        }
+    }
+
+    /// The manager's word that the process which asks for this export next opens it anew.
+    pub fn plug(&self, export: &str) {
+        self.state().forget(|it| it.note.export == export);
+    }
+
+    pub fn forget_ended(&self) {
+        let mut ended = self.processes(|it| it.visits == 0);
+        ended.retain(|process| process.is_some_and(Process::has_ended));
+        self.state().forget(|it| ended.contains(&it.note.process));
+    }
+
+    /// The plain disks whose writers may come back.
+    pub fn awaited_homes(&self) -> Vec<(DiskId, Token, Volume)> {
+        let of = |User { note, .. }: &User| Some((note.disk, note.token?, note.home.clone()?));
+        self.state().users.values().filter(|it| it.is_awaited).filter_map(of).collect()
+    }
+
+    /// The driver takes the lock too, so no process is looked at under it.
+    fn processes(&self, is_meant: impl Fn(&User) -> bool) -> Vec<Option<Process>> {
+        self.state().users.values().filter(|it| is_meant(it)).map(|it| it.note.process).collect()
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl State {
+    /// Gives the note's number.
+    fn enter(&mut self, note: &Note) -> Result<u64, String> {
+        let is_same_asker = |it: &User| (it.note.process, &it.note.export) == (note.process, &note.export);
+        let is_same = |it: &User| is_same_asker(it) && (it.note.disk, it.note.token) == (note.disk, note.token);
+        let known = self.users.iter().find(|(_, it)| is_same(it)).map(|(number, _)| *number);
+        let is_outdated = |it: &User| is_same_asker(it) && it.visits == 0 && it.note.token != note.token;
+        if let Some(Process { pid, .. }) = note.process
+            && known.is_none()
+            && self.users.values().any(is_outdated)
+        {
+            return Err(format!(
+                "{:?} is refused: the attachment that process {pid} had under this name has ended; start its VM afresh",
+                note.export
+            ));
+        }
+        // Nothing else ends the note of a client that can't be seen. A disk's tokens on one host follow each other.
+        if note.token.is_some() {
+            self.forget(|it| {
+                it.note.process.is_none() && it.note.token.is_some() && it.note.disk == note.disk && !is_same(it)
+            });
+        }
+        let number = known.unwrap_or_else(rand::random);
+        self.users.entry(number).or_insert_with(|| User { note: note.clone(), visits: 0, is_awaited: false }).visits +=
+            1;
+        Ok(number)
+    }
+
+    /// Spares those that have a connection.
+    fn forget(&mut self, is_meant: impl Fn(&User) -> bool) {
+        for (number, _) in self.users.extract_if(|_, it| it.visits == 0 && is_meant(it)) {
+            self.notebook.remove(number);
+        }
+    }
+}
+
+impl Drop for Visit {
+    fn drop(&mut self) {
+        let mut state = self.users.state();
+        let user = state.users.get_mut(&self.number).expect("a user with a visit is not forgotten");
+        user.visits -= 1;
+        match self.stage {
+            Stage::Handshake => {}
+            Stage::Connected => user.is_awaited = true,
+            Stage::Departed => user.is_awaited = false,
+        }
+        if user.visits == 0 && !user.is_awaited {
+            state.users.remove(&self.number);
+            state.notebook.remove(self.number);
+        }
+    }
+}

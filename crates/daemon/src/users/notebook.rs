@@ -1,0 +1,99 @@
+//! The notes' files, in a folder beside the NBD socket. They outlive the daemon, and like the VMs they end with a reboot.
+
+use super::process::Process;
+use blockpool_block::{DiskId, Token, Volume};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, DirBuilder};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use tokio::sync::oneshot;
+
+/// What a client has been given.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Note {
+    /// None if this host can't see it, as over TCP.
+    pub process: Option<Process>,
+    /// As the client has asked for it.
+    pub export: String,
+    pub disk: DiskId,
+    pub token: Option<Token>,
+    pub home: Option<Volume>,
+}
+
+enum Job {
+    Put(u64, Box<Note>, oneshot::Sender<()>),
+    Remove(u64),
+}
+
+/// A thread of its own makes the changes in order, so that no guest's request waits for this machine's own disk.
+pub struct Notebook(mpsc::Sender<Job>);
+
+impl Notebook {
+    /// Also gives the notes that earlier daemons have left since the machine's boot, with their numbers.
+    pub fn open(folder: PathBuf) -> io::Result<(Notebook, Vec<(u64, Note)>)> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+        let (boot, mut notes) = (this_boot(), Vec::new());
+        for (path, note) in read(&folder)? {
+            match path.file_name().and_then(|name| name.to_str()?.parse().ok()).zip(note) {
+                Some(numbered) => notes.push(numbered),
+                None => fs::remove_file(path)?,
+            }
+        }
+        let (sender, jobs) = mpsc::channel();
+        let work = move || {
+            for job in jobs {
+                if let Err(error) = carry_out(&folder, &boot, job) {
+                    tracing::warn!(%error, folder = %folder.display(), "can't note a client for the next daemon");
+                }
+            }
+        };
+        std::thread::Builder::new().name("notes".into()).spawn(work)?;
+        Ok((Notebook(sender), notes))
+    }
+
+    /// The receiver is closed once that has been tried.
+    pub fn put(&self, number: u64, note: Note) -> oneshot::Receiver<()> {
+        let (done, is_done) = oneshot::channel();
+        _ = self.0.send(Job::Put(number, Box::new(note), done));
+        is_done
+    }
+
+    pub fn remove(&self, number: u64) {
+        _ = self.0.send(Job::Remove(number));
+    }
+}
+
+/// Each file, with its note if that is whole and was made since the machine's boot.
+pub fn read(folder: &Path) -> io::Result<Vec<(PathBuf, Option<Note>)>> {
+    let (boot, mut files) = (this_boot(), Vec::new());
+    for entry in unless_missing(fs::read_dir(folder))?.into_iter().flatten() {
+        let path = entry?.path();
+        let Some(bytes) = unless_missing(fs::read(&path))? else { continue };
+        let note = serde_json::from_slice::<(String, Note)>(&bytes).ok().filter(|(its_boot, _)| *its_boot == boot);
+        files.push((path, note.map(|(_, note)| note)));
+    }
+    Ok(files)
+}
+
+fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    result.map(Some).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(None) } else { Err(error) })
+}
+
+fn this_boot() -> String {
+    procfs::sys::kernel::random::boot_id().unwrap_or_default()
+}
+
+fn carry_out(folder: &Path, boot: &str, job: Job) -> io::Result<()> {
+    match job {
+        Job::Put(number, note, _done) => {
+            let (path, partial) = (folder.join(number.to_string()), folder.join("partial"));
+            if path.exists() {
+                return Ok(());
+            }
+            fs::write(&partial, serde_json::to_vec(&(boot, note))?).and_then(|()| fs::rename(partial, path))
+        }
+        Job::Remove(number) => fs::remove_file(folder.join(number.to_string())),
+    }
+}
