@@ -6,7 +6,7 @@ use super::folders::{compare_home, open_closed};
 use super::limits::{check_name, check_size};
 use super::unpack::{can_unpack, unpack};
 use super::upgrade::ensure_old_daemons_have_ended;
-use super::volumes::open_afresh;
+use super::volumes::{Stamp, open_afresh};
 use super::{Content, Indexing, NameReuse, Operator, image_names};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_array::manifests::Manifest;
@@ -37,6 +37,7 @@ impl Operator {
         check_name(name)?;
         let shown = if path == STANDARD_INPUT { "standard input".into() } else { path.display().to_string() };
         let (file, known_bytes) = open_source(path).with_context(|| format!("can't read {shown}"))?;
+        let stamp = Stamp::of(&file)?;
         let lock = known_bytes.map(|_| FileLock::take(&file, Access::ReadOnly));
         let (_lock, size_bytes) = (lock.transpose().with_context(|| shown.clone())?, known_bytes.unwrap_or(0));
         // A header in a device or in a disk's volume is a guest's (R33).
@@ -59,7 +60,9 @@ impl Operator {
         let fill = async {
             let (mut raw, mut raw_bytes, bars) = (file.try_clone()?, size_bytes, self.bars);
             if is_packed {
-                let unpacked = tokio::task::spawn_blocking(move || unpack(raw, known_bytes, content, bars)).await?;
+                let path = path.clone();
+                let unpacked =
+                    tokio::task::spawn_blocking(move || unpack(raw, &path, known_bytes, content, bars)).await?;
                 raw = unpacked.with_context(|| format!("can't import {shown}"))?;
                 raw_bytes = raw.metadata()?.len();
                 self.check_raw(&raw, &format!("the content of {shown}"), raw_bytes, content).await?;
@@ -68,6 +71,8 @@ impl Operator {
             let digest = self.copy_in_and_index(&raw, &volume).await?;
             let is_unused = self.drained_disk_in(&file, size_bytes).await? == source;
             ensure!(is_unused, "{shown} was used as a disk during the import; stop its VM, and drain it");
+            let is_unchanged = Stamp::of(&file)? == stamp && stamp.is_none_or(|it| it.size_bytes == size_bytes);
+            ensure!(is_unchanged, "{shown} has changed during the import; wait until whatever writes it has ended");
             claims.finish_filling(&volume).await.map(|()| (digest, volume))
         };
         let (digest, volume) = claims.or_undo(&claimed, fill).await?;
@@ -145,7 +150,7 @@ impl Operator {
         self.ensure_no_reader_awaits(&claimed, Heir::Adopted).await?;
         let prepare = async {
             let (volume, _lock) = self.adopt_volume(&claimed, Access::ReadOnly, content, companions).await?;
-            Ok((self.index_volume(&volume, indexing).await?, volume))
+            Ok((self.unless_written(&volume, self.index_volume(&volume, indexing)).await?, volume))
         };
         let (index, volume) = claims.or_undo(&claimed, prepare).await?;
         self.publish_image(&claimed, volume, index, self.name_reuse).await

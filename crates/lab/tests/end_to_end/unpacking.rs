@@ -22,9 +22,10 @@ fn start() -> (Cluster, Vec<u8>) {
 
 #[track_caller]
 fn assert_refused(cluster: &Cluster, file: &str, reason: &str) {
+    let before = cluster.ok("image list --json");
     let refusal = cluster.fails(&format!("image import golden {}", cluster.path(file)));
     assert!(refusal.contains(reason), "{file}: {refusal}");
-    assert_eq!(cluster.ok("image list --json").trim(), "[]");
+    assert_eq!(cluster.ok("image list --json"), before);
 }
 
 #[test]
@@ -39,7 +40,10 @@ fn each_format_and_compression_gives_the_same_image_from_a_file_and_from_a_pipe(
         "qemu-img convert -O vmdk -o subformat=streamOptimized raw packed",
         "qemu-img convert -O vhdx raw packed",
         "qemu-img convert -O vpc -o force_size raw packed",
+        "qemu-img convert -O vpc -o force_size,subformat=fixed raw packed",
         "qemu-img convert -O vdi raw packed",
+        "gzip -1 <raw >packed; truncate -s +70K packed",
+        "cat raw | zstd --long=28 >packed",
         "qemu-img convert -O qcow2 raw inner; xz -0 <inner >packed",
     ];
     // In two streams, as parallel compressors write them.
@@ -128,4 +132,67 @@ fn a_terminal_shows_the_progress() {
     let script = r#"qemu-img convert -O qcow2 raw q; TERM=xterm script -qec '"$BLOCKPOOL" image import q q' /dev/null"#;
     let shown = shell(&cluster, script);
     assert!(["reading [", "converting [", "importing ["].iter().all(|bar| shown.contains(bar)), "{shown}");
+}
+
+#[test]
+fn a_guests_header_hides_none_of_a_raw_disk() {
+    let (cluster, content) = start();
+    let formats =
+        ["qcow2", "qcow2 -c", "vmdk", "vmdk -o subformat=streamOptimized", "vhdx", "vpc -o force_size", "vdi"];
+    for (number, format) in formats.into_iter().enumerate() {
+        shell(&cluster, &format!("qemu-img convert -O {format} raw inner.raw; cat inner.raw raw >disk"));
+        assert_refused(&cluster, "disk", "has data beyond");
+        assert_refused(&cluster, "inner.raw", "its name says raw");
+        let suffix = format.split(' ').next().unwrap().replace("vpc", "vhd");
+        shell(&cluster, &format!("gzip -1 <disk >disk.{suffix}.gz; import named{number} disk.{suffix}.gz"));
+        assert_same(format, &cluster.content(&cluster.uri(0, &format!("named{number}"))), &content);
+    }
+}
+
+#[test]
+fn a_compressed_qcow2_that_lacks_a_few_bytes_is_refused() {
+    let (cluster, _) = start();
+    let content = Vec::from_iter(random_bytes(3, MIB).iter().map(|byte| byte | 0xc0));
+    cluster.file("dense", &content);
+    for (number, options) in ["compat=0.10", "extended_l2=on", "compression_type=zstd"].into_iter().enumerate() {
+        shell(&cluster, &format!("qemu-img convert -f raw -c -O qcow2 -o {options} dense whole"));
+        let whole = fs::read(cluster.path("whole")).unwrap();
+        let last = whole.iter().rposition(|byte| *byte != 0).unwrap();
+        for lost in [8, 600, 20_000] {
+            cluster.file("cut", &whole[..last - lost]);
+            assert_refused(&cluster, "cut", "is cut short");
+        }
+        // Older versions of QEMU don't pad the last cluster.
+        cluster.file("unpadded", &whole[..whole.len().min(last + 4)]);
+        shell(&cluster, &format!("import unpadded{number} unpadded"));
+        assert_same(options, &cluster.content(&cluster.uri(0, &format!("unpadded{number}"))), &content);
+    }
+}
+
+/// Versions before 10 are played by a wrapper, which goes by the geometry unless it is told otherwise.
+#[test]
+fn a_vhds_size_doesnt_depend_on_the_version_of_qemu_img() {
+    let (cluster, content) = start();
+    shell(&cluster, "qemu-img convert -O vpc -o force_size raw vhd");
+    let mut file = fs::read(cluster.path("vhd")).unwrap();
+    for start in [0, file.len() - 512] {
+        let footer = &mut file[start..start + 512];
+        footer[28..32].copy_from_slice(b"vbox");
+        footer[56..60].copy_from_slice(&[0, 120, 4, 17]);
+        footer[64..68].fill(0);
+        let sum: u32 = footer.iter().map(|byte| u32::from(*byte)).sum();
+        footer[64..68].copy_from_slice(&(!sum).to_be_bytes());
+    }
+    cluster.file("vhd", &file);
+    let script = r#"
+mkdir earlier; cat >earlier/qemu-img <<'END'
+#!/bin/bash
+by_geometry='"vpc","force_size_calc":"chs"'
+[[ $* = *force_size_calc* ]] || set -- "${@/\"vpc\"/$by_geometry}"
+PATH=${PATH#*:} exec qemu-img "$@"
+END
+chmod +x earlier/qemu-img; PATH=$PWD/earlier:$PATH import golden vhd
+"#;
+    shell(&cluster, script);
+    assert_same("the image", &cluster.content(&cluster.uri(0, "golden")), &content);
 }

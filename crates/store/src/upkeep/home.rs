@@ -20,8 +20,14 @@ use std::sync::Arc;
 /// After its flush a write-back is sampled at its first block, and at its last few groups' last ones.
 const SAMPLES: usize = 4;
 
-/// A checkpoint lists this many blocks that were written back lately. The guest may write most of them again.
+/// A checkpoint lists this many blocks that were written back, of all ages. The guest may write most of them again.
 const LISTED_SAMPLES: usize = 64;
+
+/// Each round adds up to so many of them.
+const NEW_SAMPLES: usize = 16;
+
+/// So many stay for good. They have the lowest hashes, and so are a fair sample of all that was ever written back.
+const LASTING_SAMPLES: usize = 12;
 
 /// Each takes memory while it waits for its turn.
 const OPS_AT_ONCE: usize = 512;
@@ -57,6 +63,7 @@ pub(super) async fn write_back<I: Io>(
         volume,
         samples: Vec::new(),
         spread: Vec::new(),
+        older: view.0.checkpoint.home_samples.iter().copied().take(LISTED_SAMPLES).collect(),
         kept: Set::default(),
         failure: None,
         has_written: false,
@@ -97,8 +104,7 @@ pub(super) async fn write_back<I: Io>(
     if let Some(only) = only {
         return Ok(Edit { replaced: pass.layers..pass.layers, layer, dropped: &only - &round.kept, ..Edit::default() });
     }
-    let older = view.0.checkpoint.home_samples.iter().filter(|address| !round.spread.contains(address));
-    let samples = round.spread.iter().chain(older).copied().take(LISTED_SAMPLES).collect();
+    let samples = listed_samples(round.spread, round.older);
     Ok(Edit {
         replaced,
         layer,
@@ -106,6 +112,20 @@ pub(super) async fn write_back<I: Io>(
         added: Vec::new(),
         finding: Some(Finding::Round { goal: pass.goal, samples, is_unfinished }),
     })
+}
+
+/// Newest first. The older ones are thinned out evenly, and not dropped from the end: a guest that writes its latest
+/// blocks again would then leave none that shows a volume which has gone back.
+fn listed_samples(mut new: Vec<BlockAddr>, mut older: Vec<BlockAddr>) -> Vec<BlockAddr> {
+    older.retain(|address| !new.contains(address));
+    let mut lasting = older.clone();
+    lasting.sort_by_key(|address| mix(*address));
+    lasting.truncate(LASTING_SAMPLES);
+    let others = Vec::from_iter(older.iter().copied().filter(|address| !lasting.contains(address)));
+    let excess = (new.len() + older.len()).saturating_sub(LISTED_SAMPLES).min(others.len());
+    let dropped = Set::from_iter((0..excess).map(|n| others[(2 * n + 1) * others.len() / (2 * excess)]));
+    new.extend(older.into_iter().filter(|address| !dropped.contains(address)));
+    new
 }
 
 /// The segments to which no layer above the pass's points. What is written after its goal goes to no earlier file.
@@ -153,11 +173,12 @@ async fn segments_that_fit<I: Io>(
     Ok(Some(fitting.collect()))
 }
 
-/// Fails if the folder lacks the view's position now, or its home volume a sample of the last write-backs (D2, D13). So
-/// it may also fail for a view that is no longer the newest.
+/// Fails if the view's position can't be opened now, or its home volume lacks a sample of the write-backs (D2, D13).
+/// So it may also fail for a view that is no longer the newest.
 pub async fn confirm(io: &impl Io, view: &View) -> Result<()> {
     let files = view.files(io, Purpose::Logging);
-    crate::batch::confirm(files, view.position(), false).await?;
+    let trail = side_by_side(view.0.trail.iter().map(|position| crate::batch::confirm(files, *position, false)));
+    trail.await.into_iter().collect::<Result<()>>()?;
     let Some(volume) = view.home() else { return Ok(()) };
     compare(files, volume, &earlier_samples(files, view, LISTED_SAMPLES).await).await
 }
@@ -189,6 +210,8 @@ struct Round<'a, I> {
     samples: Vec<Extent>,
     /// Some of the blocks that it has written, chosen by a hash of the address.
     spread: Vec<BlockAddr>,
+    /// The samples of earlier rounds that it has not written over.
+    older: Vec<BlockAddr>,
     /// Segments with a live block that has failed (D1), and why the last one did.
     kept: Set<FileId>,
     failure: Option<Error>,
@@ -213,6 +236,7 @@ impl<I: Io> Round<'_, I> {
                         extent.content = Content::at_home(block.fingerprint());
                         push_write(&mut ops, address, block);
                         self.spread.push(address);
+                        self.older.retain(|older| *older != address);
                         if self.samples.is_empty() {
                             self.samples.push(extent.clone());
                         } else {
@@ -228,7 +252,7 @@ impl<I: Io> Round<'_, I> {
         }
         let written = samples_of(&ops);
         self.spread.sort_by_cached_key(|address| mix(*address));
-        self.spread.truncate(LISTED_SAMPLES / 2);
+        self.spread.truncate(NEW_SAMPLES);
         self.samples.extend(last);
         if self.samples.len() > SAMPLES {
             self.samples.remove(1);

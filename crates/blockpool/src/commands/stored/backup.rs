@@ -55,12 +55,7 @@ impl FromFolder {
             ensure!(*its_name == *name || self.identity.is_none(), "the disk with that identity is named {its_name}");
             found.extend((*its_name == *name).then_some((newest.name.volume, disk)));
         }
-        // No later disk was given the name while a volume had it.
-        let has_the_name = |id: VolumeId| is_same(&identity_link(&self.folder, id), &self.folder.join(name));
-        if found.iter().any(|(id, _)| has_the_name(*id)) {
-            found.retain(|(id, _)| has_the_name(*id));
-            unreadable = None;
-        }
+        // A copy that deletes nothing still has a former disk's volume under the name, so that decides nothing.
         let identities = Vec::from_iter(found.iter().map(|(id, _)| id.to_string())).join(", ");
         ensure!(found.len() < 2, "{place} has several disks of that name; add --identity with one of {identities}");
         match (found.pop(), self.identity) {

@@ -1,5 +1,6 @@
 //! Has qemu-img convert a file that holds a whole disk, and lets it open no other file (R33).
 
+use super::layout::Layout;
 use crate::commands::limits::check_size;
 use crate::commands::{Bars, notice};
 use anyhow::{Context, Result, ensure};
@@ -27,14 +28,19 @@ struct Extent {
     data: bool,
 }
 
-pub fn to_raw(format: &str, head: &[u8], source: &File, raw: &File, bars: Bars) -> Result<()> {
+/// Unless the format `is_declared` by the file's name, the file may be a raw disk whose guest wrote the header.
+pub fn to_raw(format: &str, is_declared: bool, source: &File, raw: &File, bars: Bars) -> Result<()> {
     let needs_others = format!(
         "this {format} file depends on another file, and blockpool follows no name in a header; if clients are to see \
          these very bytes, add --as-is; else get the whole disk in one file from whoever made it"
     );
-    ensure!(opens_alone(format, head), "{needs_others}");
-    let image =
+    let layout = Layout::of(format, source)?;
+    ensure!(layout.opens_alone()?, "{needs_others}");
+    let mut image =
         json!({ "driver": format, "backing": null, "file": { "driver": "file", "filename": path_of(source)? } });
+    if layout.is_vhd_sized_in_bytes()? {
+        image["force_size_calc"] = "current_size".into();
+    }
     let image = &format!("json:{image}");
 
     let info: Value = qemu_img(&["info", "--output=json", image], &[0], serde_json::from_reader)??;
@@ -43,11 +49,20 @@ pub fn to_raw(format: &str, head: &[u8], source: &File, raw: &File, bars: Bars) 
     check_size(info["virtual-size"].as_u64().context("qemu-img gave no size")?)?;
 
     // qemu-img would read what is missing at the end as zeros.
-    qemu_img(&["check", "-q", image], NO_DAMAGE_FOUND, drop)
-        .with_context(|| format!("this {format} file is damaged"))?;
+    let check = qemu_img(&["check", "--output=json", image], NO_DAMAGE_FOUND, serde_json::from_reader);
+    let check: Value = check.with_context(|| format!("this {format} file is damaged"))?.unwrap_or_default();
     let extents: Vec<Extent> = qemu_img(&["map", "--output=json", image], &[0], serde_json::from_reader)??;
     let ends = extents.iter().filter(|it| it.data).filter_map(|it| Some(it.offset?.saturating_add(it.length)));
-    ensure!(ends.max() <= Some(source.metadata()?.len()), "this {format} file is cut short");
+    let data_end = ends.max().unwrap_or(0);
+    let is_cut = data_end > source.metadata()?.len() || layout.ends_inside_compressed_cluster()?;
+    ensure!(!is_cut, "this {format} file is cut short");
+    let used_end = data_end.max(check["image-end-offset"].as_u64().unwrap_or(0));
+    ensure!(
+        is_declared || !layout.has_data_beyond(used_end)?,
+        "it begins like a {format} file, but has data beyond that file's end, as a raw disk may; if it is one, add \
+         --as-is; if you know that it is none, import it from a file whose name ends in .{}",
+        suffix_of(format)
+    );
 
     let bar = bars.bar("converting", 100, "{prefix} [{wide_bar}] {pos}%, {eta} left");
     qemu_img(&["convert", "-p", "-O", "raw", image, &path_of(raw)?], &[0], |progress| {
@@ -59,23 +74,8 @@ pub fn to_raw(format: &str, head: &[u8], source: &File, raw: &File, bars: Bars) 
     Ok(())
 }
 
-/// What qemu-img can't be asked: it would open a qcow2's data file and a VMDK's extents before it answered, and it
-/// takes a differencing VHD for a whole disk.
-fn opens_alone(format: &str, head: &[u8]) -> bool {
-    const QCOW2_VERSION_BYTE: usize = 7;
-    const QCOW2_FEATURES_BYTE: usize = 79;
-    const QCOW2_DATA_FILE: u8 = 1 << 2;
-    /// If it is 0, the file is only a list of extents.
-    const VMDK_CAPACITY: std::ops::Range<usize> = 12..20;
-    const VHD_TYPE_BYTE: usize = 63;
-    const VHD_DYNAMIC: u8 = 3;
-    let byte = |at: usize| head.get(at).copied().unwrap_or_default();
-    match format {
-        "qcow2" => byte(QCOW2_VERSION_BYTE) == 2 || byte(QCOW2_FEATURES_BYTE) & QCOW2_DATA_FILE == 0,
-        "vmdk" => head.starts_with(b"KDMV") && VMDK_CAPACITY.map(byte).any(|byte| byte != 0),
-        "vpc" => byte(VHD_TYPE_BYTE) == VHD_DYNAMIC,
-        _ => true,
-    }
+pub fn suffix_of(format: &str) -> &str {
+    if format == "vpc" { "vhd" } else { format }
 }
 
 fn path_of(file: &File) -> Result<String> {

@@ -3,29 +3,33 @@
 //! Those have no names, so nothing is left after a crash, and no other user can change one after it was checked.
 
 mod convert;
+mod gzip;
+mod layout;
 
-use super::formats::{Compression, Format, HEAD_BYTES};
+use super::formats::{Compression, Format, HEAD_BYTES, VHD_FOOTER_BYTES, is_fixed_vhd};
 use super::limits::check_size;
-use super::{Bars, Content};
-use anyhow::{Context, Result};
+use super::{Bars, Content, notice};
+use anyhow::{Context, Result, ensure};
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// Zeros are left out of a temporary file in runs of this length.
 const CHUNK_BYTES: u64 = 64 << 10;
+/// The most that `zstd --long` takes.
+const ZSTD_WINDOW_BITS: u32 = 31;
 
 pub(super) fn can_unpack(file: &File) -> io::Result<bool> {
     Ok(match Format::of(&head_of(file)?) {
         Format::Compressed(_) => true,
         Format::Container(format) => convert::FORMATS.contains(&format),
-        Format::Other(_) => false,
+        Format::Archive(_) | Format::Other(_) => disk_in_fixed_vhd(file)?.is_some(),
     })
 }
 
 /// `size_bytes` is None for a pipe. What comes out has yet to be checked like any raw file.
-pub(super) fn unpack(source: File, size_bytes: Option<u64>, content: Content, bars: Bars) -> Result<File> {
+pub(super) fn unpack(source: File, path: &Path, size_bytes: Option<u64>, content: Content, bars: Bars) -> Result<File> {
     let bar = match size_bytes {
         Some(bytes) => bars.bytes("reading", bytes),
         None => bars.bar("reading", u64::MAX, "{prefix} {bytes}, {bytes_per_sec}"),
@@ -35,21 +39,57 @@ pub(super) fn unpack(source: File, size_bytes: Option<u64>, content: Content, ba
     let whole = head.as_slice().chain(source);
     let copy = match Format::of(&head) {
         _ if content == Content::AsItIs => return spool(whole),
-        Format::Compressed(Compression::Gzip) => spool(flate2::read::MultiGzDecoder::new(whole)),
+        Format::Compressed(Compression::Gzip) => spool(gzip::Members::new(whole)),
         Format::Compressed(Compression::Xz) => spool(liblzma::read::XzDecoder::new_multi_decoder(whole)),
-        Format::Compressed(Compression::Zstd) => spool(zstd::Decoder::new(whole)?),
+        Format::Compressed(Compression::Zstd) => {
+            let mut decoder = zstd::Decoder::new(whole)?;
+            decoder.window_log_max(ZSTD_WINDOW_BITS)?;
+            spool(decoder)
+        }
         Format::Compressed(Compression::Bzip2) => spool(bzip2::read::MultiBzDecoder::new(whole)),
-        Format::Container(_) | Format::Other(_) => spool(whole),
+        Format::Container(_) | Format::Archive(_) | Format::Other(_) => spool(whole),
     }?;
     bar.finish_and_clear();
-    let head = head_of(&copy)?;
-    match Format::of(&head) {
+    let suffix = inner_suffix(path);
+    let ensure_not_called_raw = |format: &str| {
+        ensure!(
+            suffix != "raw",
+            "its name says raw, but it looks like a {format} file, as a guest can make its disk do; if it is a raw \
+             disk, add --as-is; else give it a name that ends in .{}",
+            convert::suffix_of(format)
+        );
+        Ok(())
+    };
+    // Its first bytes are its guest's.
+    if let Some(disk_bytes) = disk_in_fixed_vhd(&copy)? {
+        ensure_not_called_raw("vpc")?;
+        copy.set_len(disk_bytes)?;
+        notice("importing the disk that this vpc file holds");
+        return Ok(copy);
+    }
+    match Format::of(&head_of(&copy)?) {
         Format::Container(format) if convert::FORMATS.contains(&format) => {
+            ensure_not_called_raw(format)?;
             let raw = temporary_file()?;
-            convert::to_raw(format, &head, &copy, &raw, bars).map(|()| raw)
+            convert::to_raw(format, suffix == convert::suffix_of(format), &copy, &raw, bars).map(|()| raw)
         }
         _ => Ok(copy),
     }
+}
+
+/// The last one that is no compressor's, in lower case.
+fn inner_suffix(path: &Path) -> String {
+    let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
+    let suffixes = name.split('.').skip(1).filter(|suffix| !["gz", "xz", "zst", "bz2"].contains(suffix));
+    suffixes.last().unwrap_or_default().into()
+}
+
+/// Its size, if the file is a fixed VHD.
+fn disk_in_fixed_vhd(file: &File) -> io::Result<Option<u64>> {
+    let Some(disk_bytes) = file.metadata()?.len().checked_sub(VHD_FOOTER_BYTES) else { return Ok(None) };
+    let mut footer = [0; VHD_FOOTER_BYTES as usize];
+    file.read_exact_at(&mut footer, disk_bytes)?;
+    Ok(is_fixed_vhd(&footer, disk_bytes).then_some(disk_bytes))
 }
 
 fn head_of(file: &File) -> io::Result<Vec<u8>> {

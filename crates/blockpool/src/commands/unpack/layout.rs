@@ -1,0 +1,176 @@
+//! What qemu-img can't be asked about a file that holds a disk, and is read from the file itself.
+//!
+//! Any number in it may be a guest's or an attacker's.
+
+use anyhow::{Context, Result};
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+
+const SECTOR: u64 = 512;
+const MIB: u64 = 1 << 20;
+
+pub struct Layout<'a> {
+    /// qemu-img's name for it.
+    format: &'a str,
+    file: &'a File,
+    length: u64,
+}
+
+impl<'a> Layout<'a> {
+    pub fn of(format: &'a str, file: &'a File) -> io::Result<Layout<'a>> {
+        Ok(Layout { format, file, length: file.metadata()?.len() })
+    }
+
+    /// qemu-img would open a qcow2's data file and a VMDK's extents before it answered. It takes a differencing VHD for
+    /// a whole disk, and also a VMDK whose parent has no file name.
+    pub fn opens_alone(&self) -> Result<bool> {
+        const QCOW2_DATA_FILE: u64 = 1 << 2;
+        const VHD_DYNAMIC: u64 = 3;
+        Ok(match self.format {
+            "qcow2" => {
+                let (version, features) = (self.big(4, 4)?, self.big(72, 8)?);
+                version == 2 || features & QCOW2_DATA_FILE == 0
+            }
+            "vmdk" => {
+                // Without a capacity, the file is only a list of extents.
+                let capacity = self.little(12, 8)?;
+                self.bytes(0, 4)? == b"KDMV" && capacity != 0 && !self.vmdk_has_parent()?
+            }
+            "vpc" => self.big(60, 4)? == VHD_DYNAMIC,
+            _ => true,
+        })
+    }
+
+    fn vmdk_has_parent(&self) -> Result<bool> {
+        let descriptor = self.bytes(self.sectors(28)?, self.sectors(36)?.min(MIB))?;
+        let descriptor = String::from_utf8_lossy(descriptor.split(|byte| *byte == 0).next().unwrap_or_default());
+        Ok(descriptor.lines().filter_map(|line| line.split_once('=')).any(|(key, value)| {
+            let value = value.trim().trim_matches('"');
+            match key.trim() {
+                "parentCID" => !value.eq_ignore_ascii_case("ffffffff"),
+                "ddb.uuid.parent" => value.contains(|digit: char| digit.is_ascii_hexdigit() && digit != '0'),
+                _ => false,
+            }
+        }))
+    }
+
+    /// A VHD gives its size in bytes, and as a geometry that is rounded down. Only Virtual PC's and old QEMU's guests saw
+    /// the latter, but qemu-img before version 10 believes it of most creators.
+    pub fn is_vhd_sized_in_bytes(&self) -> Result<bool> {
+        Ok(self.format == "vpc" && !matches!(&self.bytes(28, 4)?[..], b"vpc " | b"qemu"))
+    }
+
+    /// qemu-img reads what is missing as zeros, and a qcow2's compressed clusters have no checksum. Their lengths are
+    /// rounded up, so one that reaches beyond the end may be whole. Call this only once qemu-img has checked the tables.
+    pub fn ends_inside_compressed_cluster(&self) -> Result<bool> {
+        const OFFSET_MASK: u64 = 0x00ff_ffff_ffff_fe00;
+        const COMPRESSED: u64 = 1 << 62;
+        const ZSTD: u64 = 1 << 3;
+        const EXTENDED_ENTRIES: u64 = 1 << 4;
+        if self.format != "qcow2" {
+            return Ok(false);
+        }
+        let features = if self.big(4, 4)? == 2 { 0 } else { self.big(72, 8)? };
+        let cluster_bits = self.big(20, 4)?.clamp(9, 21);
+        let (cluster_bytes, offset_bits) = (1 << cluster_bits, 70 - cluster_bits);
+        let entries = |table: Vec<u8>| Vec::from_iter(table.as_chunks().0.iter().copied().map(u64::from_be_bytes));
+        let tables = entries(self.bytes(self.big(40, 8)?, 8 * self.big(36, 4)?)?);
+        for table in tables.iter().map(|entry| entry & OFFSET_MASK).filter(|offset| *offset != 0) {
+            let step = if features & EXTENDED_ENTRIES == 0 { 1 } else { 2 };
+            for entry in entries(self.bytes(table, cluster_bytes)?).into_iter().step_by(step) {
+                let (offset, sectors) = (entry % (1 << offset_bits), ((entry % COMPRESSED) >> offset_bits) + 1);
+                if entry & COMPRESSED == 0 || (offset / SECTOR + sectors) * SECTOR <= self.length {
+                    continue;
+                }
+                let (packed, mut cluster) = (self.bytes(offset, sectors * SECTOR)?, vec![0; cluster_bytes as usize]);
+                let unpacked = match features & ZSTD {
+                    0 => flate2::read::DeflateDecoder::new(&packed[..]).read_exact(&mut cluster),
+                    _ => zstd::Decoder::new(&packed[..])?.read_exact(&mut cluster),
+                };
+                if unpacked.is_err() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the file has more than its format accounts for. `used_end` is the end of all that qemu-img has reported.
+    pub fn has_data_beyond(&self, used_end: u64) -> Result<bool> {
+        let end = match self.format {
+            "vdi" => {
+                let (data, block_bytes, blocks) = (self.little(344, 4)?, self.little(376, 4)?, self.little(388, 4)?);
+                data + block_bytes * blocks
+            }
+            "vpc" => {
+                let last = self.last_filled(0)?.unwrap_or(0) / SECTOR * SECTOR;
+                return Ok(last >= used_end && self.bytes(last, 8)? != b"conectix");
+            }
+            "vhdx" => self.end_of_vhdx_regions()?,
+            "vmdk" => self.end_of_vmdk_tables_and_stream()?,
+            _ => 0,
+        };
+        Ok(self.last_filled(end.max(used_end))?.is_some())
+    }
+
+    fn end_of_vhdx_regions(&self) -> Result<u64> {
+        const HEADERS: [u64; 2] = [64 << 10, 128 << 10];
+        const REGION_TABLE: u64 = 192 << 10;
+        const MOST_REGIONS: u64 = 2047;
+        let regions = (0..self.little(REGION_TABLE + 8, 4)?.min(MOST_REGIONS)).map(|n| REGION_TABLE + 16 + 32 * n);
+        let logs = HEADERS.map(|header| (header + 72, header + 68));
+        regions.map(|entry| (entry + 16, entry + 24)).chain(logs).try_fold(MIB, |end, (offset, length)| {
+            Ok(end.max(self.little(offset, 8)?.saturating_add(self.little(length, 4)?)))
+        })
+    }
+
+    /// In a compressed VMDK each grain and each later table follows a marker that gives its length.
+    fn end_of_vmdk_tables_and_stream(&self) -> Result<u64> {
+        const HAS_MARKERS: u64 = 1 << 17;
+        let (flags, capacity, mut end) = (self.little(8, 4)?, self.sectors(12)?, self.sectors(64)?);
+        while flags & HAS_MARKERS != 0 && end.saturating_add(16) <= self.length {
+            let (value, grain_bytes, kind) = (self.sectors(end)?, self.little(end + 8, 4)?, self.little(end + 12, 4)?);
+            end = match (grain_bytes, kind) {
+                (0, 1..=3) => (end + SECTOR).saturating_add(value),
+                (1.., _) if value < capacity => (end + 12 + grain_bytes).next_multiple_of(SECTOR),
+                _ => break,
+            };
+        }
+        Ok(end)
+    }
+
+    /// The last byte from there on that is not zero.
+    fn last_filled(&self, from: u64) -> Result<Option<u64>> {
+        let mut end = self.length;
+        while end > from {
+            let start = end.saturating_sub(MIB).max(from);
+            if let Some(last) = self.bytes(start, end - start)?.iter().rposition(|byte| *byte != 0) {
+                return Ok(Some(start + last as u64));
+            }
+            end = start;
+        }
+        Ok(None)
+    }
+
+    /// Fewer at the file's end.
+    fn bytes(&self, offset: u64, length: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length.min(self.length.saturating_sub(offset)) as usize];
+        self.file.read_exact_at(&mut bytes, offset).map(|()| bytes)
+    }
+
+    fn little(&self, offset: u64, length: usize) -> Result<u64> {
+        let mut bytes = [0; 8];
+        let read = self.file.read_exact_at(&mut bytes[..length], offset);
+        read.map(|()| u64::from_le_bytes(bytes)).with_context(|| format!("this {} file is cut short", self.format))
+    }
+
+    fn big(&self, offset: u64, length: usize) -> Result<u64> {
+        Ok(self.little(offset, length)?.swap_bytes() >> (64 - 8 * length))
+    }
+
+    /// A VMDK's count of sectors, in bytes.
+    fn sectors(&self, offset: u64) -> Result<u64> {
+        Ok(self.little(offset, 8)?.saturating_mul(SECTOR))
+    }
+}
