@@ -5,6 +5,7 @@
 //! writes to return, and marks its sessions as fenced. This module is the daemon's side, and [`process`] the other.
 
 mod channels;
+mod fence_mark;
 mod process;
 mod wire;
 

@@ -3,7 +3,7 @@
 use super::BLOCK;
 use super::storage::Storage;
 use anyhow::{Context, Result, ensure};
-use blockpool_block::{Block, BlockRange, Fingerprint, Image, Volume};
+use blockpool_block::{Block, BlockRange, Fingerprint, Image, Volume, VolumeName};
 use blockpool_pool::index::{self, Builder, Layout, NO_BLOCK, Node};
 use blockpool_store::Error;
 use futures::future::OptionFuture;
@@ -18,6 +18,8 @@ pub struct CheckedImage {
     layout: Layout,
     /// The fingerprint of each page's piece.
     pieces: Vec<Fingerprint>,
+    /// Those had to be found from the image's content.
+    has_lost_index: bool,
 }
 
 impl CheckedImage {
@@ -25,9 +27,17 @@ impl CheckedImage {
     pub async fn open(storage: &Storage, image: &Image) -> Result<CheckedImage> {
         let (storage, volume, layout) = (storage.clone(), image.volume.clone(), Layout::of(&image.volume));
         storage.next_data(&volume, 0).await.with_context(|| format!("the image {volume} can't be read"))?;
-        let mut checked = CheckedImage { storage, volume, layout, pieces: vec![NO_BLOCK; layout.pages() as usize] };
+        let mut checked = CheckedImage {
+            storage,
+            volume,
+            layout,
+            pieces: vec![NO_BLOCK; layout.pages() as usize],
+            has_lost_index: false,
+        };
         if let Some(digest) = image.index {
-            checked.pieces = match checked.pieces_in_index(digest).await {
+            let listed = checked.pieces_in_index(digest).await;
+            checked.has_lost_index = listed.is_none();
+            checked.pieces = match listed {
                 Some(pieces) => pieces,
                 None => checked.pieces_by_content(digest).await?,
             };
@@ -47,6 +57,15 @@ impl CheckedImage {
             Vec::from_iter(bad.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[run.len() - 1] + 1))
         };
         stream::iter(0..self.layout.pages()).map(bad_in).buffered(PAGES_AT_ONCE as usize).concat().await
+    }
+
+    /// The index's file, if any of its blocks is bad. A command does without those, but a host may not.
+    pub async fn damaged_index(&self) -> Option<VolumeName> {
+        let is_sound = async |(page, piece): (u64, &Fingerprint)| {
+            *piece == NO_BLOCK || self.node(Node::above(page, 0), *piece).await.is_some()
+        };
+        let pieces = stream::iter((0..).zip(&self.pieces)).map(is_sound).buffered(PAGES_AT_ONCE as usize);
+        (self.has_lost_index || !pieces.all(std::future::ready).await).then(|| self.layout.volume().name)
     }
 
     /// Checks a copy of the image instead.

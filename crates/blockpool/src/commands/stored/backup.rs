@@ -55,7 +55,13 @@ impl FromFolder {
             ensure!(*its_name == *name || self.identity.is_none(), "the disk with that identity is named {its_name}");
             found.extend((*its_name == *name).then_some((newest.name.volume, disk)));
         }
-        // A copy that deletes nothing still has a former disk's volume under the name, so that decides nothing.
+        // A later plain disk's volume takes the name, also in a copy that deletes nothing. A layered disk has none.
+        let has_the_name = |id: VolumeId| is_same(&identity_link(&self.folder, id), &self.folder.join(name));
+        let is_layered_rival =
+            |it: &Newest| matches!(&it.content, Ok(Manifest::Disk(disk)) if *disk.name == *name && disk.home.is_none());
+        if found.iter().any(|(id, _)| has_the_name(*id)) && !all.iter().any(is_layered_rival) {
+            found.retain(|(id, _)| has_the_name(*id));
+        }
         let identities = Vec::from_iter(found.iter().map(|(id, _)| id.to_string())).join(", ");
         ensure!(found.len() < 2, "{place} has several disks of that name; add --identity with one of {identities}");
         match (found.pop(), self.identity) {

@@ -5,7 +5,7 @@ use super::{BLOCK, READINGS};
 use crate::commands::Bars;
 use crate::commands::folders::{CheckedImage, unreadable_in_image};
 use anyhow::{Result, bail};
-use blockpool_block::{BlockRange, ImageId, Map};
+use blockpool_block::{BlockRange, ImageId, Map, VolumeName};
 use blockpool_store::{Report, Snapshot};
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -34,8 +34,19 @@ pub struct Checked {
     pub damaged_snapshots: Vec<String>,
 }
 
-/// The bad blocks of each image, so that it is read once for all its clones.
-type Images = Map<ImageId, Vec<BlockRange>>;
+/// Each image is read once for all its clones.
+type Images = Map<ImageId, ImageDamage>;
+
+struct ImageDamage {
+    blocks: Vec<BlockRange>,
+    index: Option<VolumeName>,
+}
+
+impl ImageDamage {
+    async fn of(image: &CheckedImage) -> ImageDamage {
+        ImageDamage { blocks: image.bad_blocks().await, index: image.damaged_index().await }
+    }
+}
 
 pub async fn check_disks(source: Source<'_>, names: &[String], bars: Bars) -> Vec<Checked> {
     let (mut images, mut all) = (Images::default(), Vec::new());
@@ -69,10 +80,11 @@ async fn check(source: Source<'_>, disk: &StoredDisk, images: &mut Images) -> Re
     let (mut report, home) = (blockpool_store::check(&disk.storage, view).await?, disk.description.home.as_ref());
     if let Some((origin, image)) = disk.description.origin.as_ref().zip(source.image_of(disk).await?) {
         if let Entry::Vacant(unread) = images.entry(origin.id) {
-            unread.insert(image.bad_blocks().await);
+            unread.insert(ImageDamage::of(&image).await);
         }
-        let unreadable = unreadable_in_image(&disk.storage, view, &images[&origin.id]).await;
-        report.damaged_files.extend((!images[&origin.id].is_empty()).then(|| origin.volume.name.clone()));
+        let unreadable = unreadable_in_image(&disk.storage, view, &images[&origin.id].blocks).await;
+        report.damaged_files.extend(images[&origin.id].index.clone());
+        report.damaged_files.extend((!images[&origin.id].blocks.is_empty()).then(|| origin.volume.name.clone()));
         report.unreadable_blocks += unreadable.iter().map(|range| range.end - range.start).sum::<u64>();
         report.unreadable.extend(unreadable);
         if let Some(home) = home {
@@ -101,9 +113,10 @@ async fn check_snapshots_images(source: Source<'_>, disk: &StoredDisk, images: &
         if let Entry::Vacant(unread) = images.entry(origin.id)
             && let Ok(Some(image)) = source.open_image(disk, Some(origin)).await
         {
-            unread.insert(image.bad_blocks().await);
+            unread.insert(ImageDamage::of(&image).await);
         }
-        let bad = images.get(&origin.id);
+        report.damaged_files.extend(images.get(&origin.id).and_then(|damage| damage.index.clone()));
+        let bad = images.get(&origin.id).map(|damage| &damage.blocks);
         if bad.is_some_and(Vec::is_empty) {
             continue;
         }

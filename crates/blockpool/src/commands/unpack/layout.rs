@@ -107,22 +107,43 @@ impl<'a> Layout<'a> {
                 let last = self.last_filled(0)?.unwrap_or(0) / SECTOR * SECTOR;
                 return Ok(last >= used_end && self.bytes(last, 8)? != b"conectix");
             }
-            "vhdx" => self.end_of_vhdx_regions()?,
+            "vhdx" => self.end_of_vhdx()?,
             "vmdk" => self.end_of_vmdk_tables_and_stream()?,
             _ => 0,
         };
         Ok(self.last_filled(end.max(used_end))?.is_some())
     }
 
-    fn end_of_vhdx_regions(&self) -> Result<u64> {
+    /// Of its log, its regions and its blocks, whose places qemu-img doesn't give. GUIDs are told by their first part.
+    fn end_of_vhdx(&self) -> Result<u64> {
         const HEADERS: [u64; 2] = [64 << 10, 128 << 10];
-        const REGION_TABLE: u64 = 192 << 10;
-        const MOST_REGIONS: u64 = 2047;
-        let regions = (0..self.little(REGION_TABLE + 8, 4)?.min(MOST_REGIONS)).map(|n| REGION_TABLE + 16 + 32 * n);
-        let logs = HEADERS.map(|header| (header + 72, header + 68));
-        regions.map(|entry| (entry + 16, entry + 24)).chain(logs).try_fold(MIB, |end, (offset, length)| {
-            Ok(end.max(self.little(offset, 8)?.saturating_add(self.little(length, 4)?)))
-        })
+        const REGIONS: u64 = 192 << 10;
+        const BLOCK_TABLE: u64 = 0x2dc2_7766;
+        const METADATA: u64 = 0x8b7c_a206;
+        const PARAMETERS: u64 = 0xcaa1_6737;
+        let rows = |first: u64, count: u64| (0..count).map(move |row| first + 32 * row);
+        let (mut end, mut last_block, mut block_bytes) = (MIB, 0, 0);
+        for header in HEADERS {
+            end = end.max(self.little(header + 72, 8)?.saturating_add(self.little(header + 68, 4)?));
+        }
+        for region in rows(REGIONS + 16, self.little(REGIONS + 8, 2)?) {
+            let (start, length) = (self.little(region + 16, 8)?.min(self.length), self.little(region + 24, 4)?);
+            end = end.max(start + length);
+            if self.little(region, 4)? == BLOCK_TABLE {
+                for part in (0..length).step_by(MIB as usize) {
+                    let entries = self.bytes(start + part, MIB)?;
+                    let places = entries.as_chunks().0.iter().map(|entry| u64::from_le_bytes(*entry) / MIB * MIB);
+                    last_block = places.fold(last_block, u64::max);
+                }
+            } else if self.little(region, 4)? == METADATA {
+                for item in rows(start + 32, self.little(start + 10, 2)?) {
+                    if self.little(item, 4)? == PARAMETERS {
+                        block_bytes = self.little(start + self.little(item + 16, 4)?, 4)?;
+                    }
+                }
+            }
+        }
+        Ok(if last_block == 0 { end } else { end.max(last_block.saturating_add(block_bytes)) })
     }
 
     /// In a compressed VMDK each grain and each later table follows a marker that gives its length.

@@ -1,0 +1,13 @@
+# A fixed VHD was imported with its footer
+
+**Found by** a model, as the tester `tools`.
+
+**How it showed.** The image was one sector too long.
+
+**Cause.** Only a file's first block was looked at, and a fixed VHD has its header at the end.
+
+**Fix.** A last sector that is the footer for just the bytes before it is dropped by an import, and refused by an adoption.
+
+**Test.** The script of this name.
+
+**Cost.** A fixed VHD now goes through a temporary file.
