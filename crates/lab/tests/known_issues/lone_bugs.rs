@@ -18,8 +18,8 @@ scripts! {
     idle_vm_never_frees_trimmed_space, [], Open("two minutes after a drain, a disk with no");
     parallel_restores_abort_each_other, [], Open("of 8 disks are restored");
     readers_of_closed_disks_flood_etcd, [], Open("requests to etcd, and");
-    second_restore_in_place_is_refused, [], Open("second restore is refused");
-    sound_compressed_images_are_refused, [], Open("sound files are refused as unreadable");
+    second_restore_in_place_is_refused, [], Fixed;
+    sound_compressed_images_are_refused, [], Fixed;
     crowd_of_guests_is_hung_up_on, [], Open("honest clients that were hung up on");
     interrupted_clone_pins_template, [], Open("Proxmox lists no clone, but can't free the");
     torn_batch_stops_cleaning_for_good, [], Open("after three looks for neglected disks, 1");

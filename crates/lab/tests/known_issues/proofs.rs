@@ -4,26 +4,26 @@ use super::*;
 
 scripts! {
     drain_passes_broken_trail, [], Open("no host has crashed; a write that was");
-    full_destination_empties_incremental, [Root], Open("KiB of room: the backup succeeded, and");
+    full_destination_empties_incremental, [Root], Fixed;
     #[ignore = "needs the programs of 0.2.0"]
     second_upgrade_keeps_first_ones_folder, [], Open("the upgrade succeeded, and");
-    arriving_file_is_imported_short, [], Open("bytes, although the file grew to");
+    arriving_file_is_imported_short, [], Fixed;
     #[ignore = "downloads a package"]
-    dynamic_vhd_loses_its_end, [], Open("the import succeeds, but the image lacks");
-    fixed_vhd_is_imported_with_footer, [], Open("and its last sector begins with");
-    guests_header_steers_import, [], Open("the import of an exported disk of 32 MiB");
-    proxmox_backup_is_imported_as_raw, [], Open("the import succeeds, but the image begins");
-    refused_full_backup_spoils_next_incremental, [], Open("the incremental backup succeeded, and");
-    repeated_backup_restores_former_disk, [], Open("the restore succeeded");
-    vmdk_snapshot_passes_for_whole_disk, [], Open("of 2048 blocks are zeros in the place of");
+    dynamic_vhd_loses_its_end, [], Fixed;
+    fixed_vhd_is_imported_with_footer, [], Fixed;
+    guests_header_steers_import, [], Fixed;
+    proxmox_backup_is_imported_as_raw, [], Fixed;
+    refused_full_backup_spoils_next_incremental, [], Fixed;
+    repeated_backup_restores_former_disk, [], Fixed;
+    vmdk_snapshot_passes_for_whole_disk, [], Fixed;
     backup_reconnects_to_later_snapshot, [], Open("bytes of the first snapshot and");
-    cut_compressed_qcow2_is_imported, [], Open("blocks of the image have bytes that nobody");
+    cut_compressed_qcow2_is_imported, [], Fixed;
     drain_without_hosts_passes_old_volume, [], Open("the drain succeeded, and the volume lacks");
     frozen_host_serves_old_read, [Namespaces], Open("old bytes in a read that began after the");
-    resumed_host_overwrites_drained_writes, [Fuse], Open("the volume has an older version over a");
+    resumed_host_overwrites_drained_writes, [Fuse], Fixed;
     #[ignore = "needs the programs of 0.2.0"]
     release_copies_image_unchecked, [], Open("a release has copied");
-    write_hides_old_volume_from_drain, [], Open("acknowledged bytes that the volume lacks");
+    write_hides_old_volume_from_drain, [], Fixed;
     #[ignore = "needs the programs of 0.2.0"]
     bad_sector_strands_upgraded_site, [], Open("the upgrade can't be finished, and neither");
     #[ignore = "needs the programs of 0.2.0"]
@@ -33,6 +33,6 @@ scripts! {
     #[ignore = "needs the programs of 0.2.0"]
     upgrade_forgets_disk_without_manifest, [], Open("the upgrade and the recovery succeeded");
     evacuated_host_still_needs_fence, [Fuse], Open("after the evacuation, a drain says");
-    check_misses_lost_image_index, [], Open("the check says sound, but the disk's first");
-    half_restored_backup_is_called_finished, [], Open("the restore is called finished, and");
+    check_misses_lost_image_index, [], Fixed;
+    half_restored_backup_is_called_finished, [], Fixed;
 }
