@@ -3,8 +3,8 @@
 use super::*;
 
 scripts! {
-    any_user_reads_guests_disks, [Root], Open("blocks of the guest's 16 that the user");
-    handover_overwrites_running_source, [], Open("bytes that the source has flushed since");
+    any_user_reads_guests_disks, [Root], Fixed;
+    handover_overwrites_running_source, [], Fixed;
     small_damage_costs_later_batches, [], Open("KiB of damage, which held no data, have");
     idle_disks_garbage_keeps_array_full, [LoopDevices], Open("busy can't be drained for lack of room");
     odd_resize_stops_luns_write_back, [LoopDevices], Open("no drain succeeds after the resize");
@@ -21,7 +21,7 @@ scripts! {
     second_restore_in_place_is_refused, [], Fixed;
     sound_compressed_images_are_refused, [], Fixed;
     crowd_of_guests_is_hung_up_on, [], Open("honest clients that were hung up on");
-    interrupted_clone_pins_template, [], Open("Proxmox lists no clone, but can't free the");
+    interrupted_clone_pins_template, [], Fixed;
     torn_batch_stops_cleaning_for_good, [], Open("after three looks for neglected disks, 1");
     destination_is_answered_without_peer, [], Open("a write that was sent after the peer's");
     fence_passes_writing_host_on_slow_array, [Fuse], Open("the fence succeeded, although host-0's");

@@ -4,7 +4,7 @@ use super::*;
 
 scripts! {
     failed_revert_discards_disk_later, [LoopDevices], Open("these disks lost their drained content");
-    refused_rollback_discards_first_disk, [], Open("the rollback is refused, but the first");
+    refused_rollback_discards_first_disk, [], Fixed;
     revert_to_damaged_image_discards_disk, [], Open("the revert has succeeded; the disk is now");
     damaged_rescue_beats_sound_one, [], Open("and its sound copy on the array has been");
     late_deletes_ruin_restored_folder, [], Open("the 4 MiB that both drains and the copy");

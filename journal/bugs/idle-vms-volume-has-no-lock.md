@@ -1,0 +1,13 @@
+# idle-vms-volume-has-no-lock
+
+Found by a model, as tester plain.
+
+**How it showed.** After a daemon's restart, an idle VM's volume has no lock. A second QEMU that is started on it by mistake destroys drained data.
+
+**Cause.** The lock lasted only as long as a connection.
+
+**Fix.** A host also holds it for a noted process that has yet to reconnect, until that or its token ends. Nothing holds it while the daemon itself is down. See [who uses a disk](../who-uses-a-disk.md).
+
+**Test.** [The script](../../crates/lab/tests/known_issues/idle-vms-volume-has-no-lock).
+
+**Cost.** One read of etcd a second for each such plain disk.
