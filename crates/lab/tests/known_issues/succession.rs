@@ -3,7 +3,7 @@
 use super::*;
 
 scripts! {
-    lone_owner_serves_deleted_disk, [Namespaces], Open("a new client of vm on host-0 reads the");
+    lone_owner_serves_deleted_disk, [Namespaces], Fixed;
     first_write_through_waits_for_etcd, [], Open("a write while etcd is down, after 40 s");
     full_etcd_hangs_plain_disk, [], Open("with etcd full, the guest hangs from its");
     full_etcd_migration_hangs_guest, [], Open("after a migration that could not begin");
