@@ -497,9 +497,9 @@ pub enum DiskCommand {
         /// The disks' names
         #[arg(value_name = "NAME", required = true)]
         names: Vec<String>,
-        /// Delete an attached disk too, unless a host has a client of it
-        // Gains a way out for a disk that can be neither detached nor reopened. Off, since a VM on a silent host may
-        // still use the disk. Use it when the refusal names it (journal/making-and-removing-disks.md).
+        /// Delete an attached disk too, unless it is in use or its hosts don't answer
+        // Gains a way out for a disk that can be neither detached nor reopened. Off, since a VM may be about to start
+        // on the disk. Use it when the refusal names it (journal/making-and-removing-disks.md).
         #[arg(long)]
         force: bool,
     },
@@ -518,8 +518,8 @@ pub enum DiskCommand {
         /// The image that they are to be clones of from now on
         #[arg(long, value_name = "IMAGE")]
         to: Option<String>,
-        /// Reset an attached disk too, unless a host has a client of it. Its attachments end
-        // Saves a detach for each VM that has died with its host. Off, since a VM on a silent host may still use the
+        /// Reset an attached disk too, unless it is in use or its host doesn't answer. Its attachments end
+        // Saves a detach for each VM that has died with its host. Off, since a VM may be about to start on the
         // disk. Use it when those VMs are known to have ended (journal/resetting-disks.md).
         #[arg(long)]
         force: bool,
