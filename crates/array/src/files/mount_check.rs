@@ -8,7 +8,7 @@ use super::renames::Renames;
 use rustix::io::Errno;
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// How the folder of each trial begins.
 const TRIAL: &str = ".trial-";
@@ -29,21 +29,39 @@ pub(super) fn flaw_of(directory: &Directory) -> io::Result<Option<&'static str>>
     {
         return Ok(Some(EXPORTED_BTRFS));
     }
-    let trial = directory.join(format!("{TRIAL}{:016x}", rand::random::<u64>()));
-    fs::create_dir(&trial)?;
-    let [first, link, renamed] = [1, 2, 3].map(|number| trial.join(format!("{number:_<255}")));
-    let flaw = try_names(&first, &link, &renamed);
-    _ = fs::remove_dir_all(trial);
-    flaw
+    in_own_folder(directory, |trial| {
+        let [first, link, renamed] = [1, 2, 3].map(|number| trial.join(format!("{number:_<255}")));
+        try_names(&first, &link, &renamed)
+    })
 }
 
-/// Removes what killed processes have left. Each folder is renamed first, so a trial that still runs only gets an error.
+/// Fails if another process has taken the folder meanwhile. A call that had found the folder by then may have seen it
+/// half emptied, so what `trial` says of the mount doesn't count.
+fn in_own_folder<T>(directory: &Directory, trial: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+    let folder = new_name(directory);
+    fs::create_dir(&folder)?;
+    let found = trial(&folder);
+    take_and_remove(directory, &folder).and(found)
+}
+
+fn new_name(directory: &Directory) -> PathBuf {
+    directory.join(format!("{TRIAL}{:016x}", rand::random::<u64>()))
+}
+
+/// Only one process wins the rename, and none removes a file before it has.
+fn take_and_remove(directory: &Directory, folder: &Path) -> io::Result<()> {
+    let aside = new_name(directory);
+    fs::rename(folder, &aside)?;
+    _ = fs::remove_dir_all(aside);
+    Ok(())
+}
+
+/// Removes what killed processes have left. A trial that still runs only gets an error.
 pub(super) fn remove_trials(directory: &Directory) -> io::Result<()> {
     directory.refresh()?;
     for entry in fs::read_dir(directory.path())?.collect::<io::Result<Vec<_>>>()? {
         if entry.file_name().as_encoded_bytes().starts_with(TRIAL.as_bytes()) {
-            let aside = directory.join(format!("{TRIAL}{:016x}", rand::random::<u64>()));
-            _ = fs::rename(entry.path(), &aside).and_then(|()| fs::remove_dir_all(aside));
+            _ = take_and_remove(directory, &entry.path());
         }
     }
     Ok(())
@@ -64,4 +82,19 @@ fn try_names(first: &Path, link: &Path, renamed: &Path) -> io::Result<Option<&'s
     }
     fs::rename(first, renamed)?;
     Ok(fs::rename(first, renamed).is_ok().then_some(NO_SWAP))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flaw_counts_only_if_nobody_has_removed_the_trial_meanwhile() {
+        let folder = tempfile::tempdir().unwrap();
+        let directory = Directory::open(folder.path(), 0).unwrap();
+        assert_eq!(in_own_folder(&directory, |_| Ok(NOT_EXCLUSIVE)).unwrap(), NOT_EXCLUSIVE);
+        let disturbed = in_own_folder(&directory, |_| remove_trials(&directory).map(|()| NOT_EXCLUSIVE));
+        assert_eq!(disturbed.unwrap_err().kind(), io::ErrorKind::NotFound);
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+    }
 }

@@ -77,7 +77,7 @@ fn a_command_that_is_stopped_at_any_step_loses_nothing_and_is_finished_by_runnin
                 Ok(steps) => println!("{series}: {steps} steps in {:.0?}", began.elapsed()),
                 Err(failure) => {
                     println!("FAILED {failure:#}\n");
-                    failures.lock().unwrap().push(series.to_string());
+                    failures.lock().unwrap().push(format!("{series}: {failure:#}"));
                 }
             }
         }
@@ -87,5 +87,5 @@ fn a_command_that_is_stopped_at_any_step_loses_nothing_and_is_finished_by_runnin
     let labs = std::env::var("LABS").map_or(labs, |labs| labs.parse().expect("LABS should be a number"));
     std::thread::scope(|scope| (0..labs).for_each(|_| _ = scope.spawn(work)));
     let failures = failures.into_inner().unwrap();
-    assert!(failures.is_empty(), "these series failed: {failures:#?}");
+    assert!(failures.is_empty(), "these series failed:\n{}", failures.join("\n\n"));
 }
