@@ -53,4 +53,26 @@ scripts! {
     odd_metadata_stops_other_vm, [Namespaces, Qemu], Open("a VM with no blockpool disk doesn't start");
     #[ignore = "needs real libvirt"]
     reboot_forgets_detach_of_saved_vm, [Namespaces, Qemu], Open("the restore is refused");
+    #[ignore = "needs real libvirt"]
+    growth_during_migration_reads_zeros, [Namespaces, Qemu], Open("the guest reads zeros");
+    #[ignore = "needs real libvirt"]
+    migration_from_older_libvirt_hangs, [Namespaces, Qemu], Open("but its write has waited for 30 s, since");
+    #[ignore = "needs real libvirt"]
+    mistyped_config_drops_handover, [Namespaces, Qemu], Open("and the file is mended, but the guest's");
+    #[ignore = "needs real libvirt"]
+    qemu_death_in_restore_resets_disk, [Namespaces, Qemu], Open("the guest never ran, but the failed");
+    #[ignore = "needs real libvirt"]
+    restore_failing_after_started_is_lost, [Namespaces, Qemu], Open("the guest never ran, but its memory can't");
+    #[ignore = "needs real libvirt"]
+    restore_ignores_read_only_disk, [Namespaces, Qemu], Open("the memory is resumed on a disk that has");
+    #[ignore = "needs real libvirt"]
+    restore_with_later_xml_resumes_stale_memory, [Namespaces, Qemu], Open("the file is restored a second time: the");
+    #[ignore = "needs real libvirt"]
+    save_before_handover_is_lost, [Namespaces, Qemu], Open("nothing has run on the disk since the save");
+    #[ignore = "needs real libvirt"]
+    shutdown_under_older_libvirt_skips_auto_reset, [Namespaces, Qemu], Open("the next user boots from a disk that holds");
+    #[ignore = "needs real libvirt"]
+    unplugged_disk_goes_to_stale_copy, [Namespaces, Qemu], Open("the VM has flushed 'second', but the hook");
+    #[ignore = "needs real libvirt"]
+    unplugged_disk_skips_auto_reset, [Namespaces, Qemu], Open("' on the one that was unplugged");
 }

@@ -68,8 +68,8 @@ state() { vsh "$1" domstate --reason "$2" 2>&1 | head -1; }
 is_in_state() { [[ $(state "$1" "$2") = "$3"* ]]; }
 # define HOST VM DISK...: they become vda, vdb and so on, by `blockpool libvirt xml`. Without disks it defines the same VM on another host.
 define() {
-  local h=$1 vm=$2 devices='' letters=(a b c d e f g h) n=0 d; shift 2
-  for d; do devices+=$(on "$h" blockpool libvirt xml "$d" --target "vd${letters[n]}") || no_scene "no XML for $d"; n=$((n + 1)); done
+  local h=$1 vm=$2 devices='' letters=(a b c d e f g h) n=0 d words; shift 2
+  for d; do read -ra words <<<"$d"; devices+=$(on "$h" blockpool libvirt xml "${words[@]}" --target "vd${letters[n]}") || no_scene "no XML for $d"; n=$((n + 1)); done
   [ -e "$W/$vm.xml" ] || cat >"$W/$vm.xml" <<END
 <domain type='qemu'><name>$vm</name><uuid>$(</proc/sys/kernel/random/uuid)</uuid><memory unit='MiB'>160</memory><vcpu>1</vcpu>
 <os><type arch='x86_64' machine='pc'>hvm</type><kernel>$W/vmlinuz</kernel><initrd>$W/initrd.img</initrd><cmdline>console=ttyS0 quiet no_timer_check rdinit=/start</cmdline>${MORE_OS:-}</os>
