@@ -71,6 +71,8 @@ pub enum FolderOp {
     Length { folder: Folder, file: FileName },
     /// Also succeeds if the file is gone.
     Delete { folder: Folder, file: FileName },
+    /// Replaces a file with the new name, and needn't be durable. Also succeeds if the file is gone.
+    Rename { folder: Folder, file: FileName, to: FileName },
     /// Links a file of the disk into [`Folder::GivenUp`], durably. Also succeeds if that has been done.
     KeepGivenUp { disk: DiskId, file: FileName },
     /// Lets go of this host's handles in the folder. Using a file opens it again.
@@ -140,6 +142,7 @@ impl FolderOp {
             | ReadBack { folder, .. }
             | Length { folder, .. }
             | Delete { folder, .. }
+            | Rename { folder, .. }
             | Close { folder } => Some(*folder),
         }
     }

@@ -115,16 +115,26 @@ fn tail_of(view: &View) -> Map {
     Map { sources: view.0.map.batches().cloned().map(Source::Batches).collect(), cache: PageCache::new(0) }
 }
 
-/// Whether the last checkpoint's files have their lengths, and the blocks of the batches since can be read. Unlike
-/// [`check`], this is quick however large the disk.
+/// Whether the last checkpoint's files have their lengths, and the blocks of the batches since can be read, and all
+/// others that await write-back. Unlike [`check`], this is quick however large the disk.
 pub async fn is_tail_sound(io: &impl Io, view: &View) -> bool {
     let files = view.files(io, Purpose::Upkeep);
-    if !has_checkpoints_files(files, view).await {
-        return false;
-    }
-    let map = tail_of(view);
+    let is_at_home = |source: &&Source| matches!(source, Source::Layer(layer) if layer.is_at_home);
+    let sources = match view.home() {
+        Some(_) => view.0.map.sources.iter().skip_while(is_at_home).cloned().collect(),
+        None => tail_of(view).sources,
+    };
+    has_checkpoints_files(files, view).await && are_sound(files, view, sources).await
+}
+
+/// Whether these sources of the view's map can be read, and all the blocks that they have in segments.
+pub(crate) async fn are_sound(files: Files<'_, impl Io>, view: &View, sources: Vec<Source>) -> bool {
+    let map = Map { sources, cache: PageCache::new(0) };
     let mut scan = map.scan(0..view.description().blocks());
     while let Some(mut located) = scan.next(files).await {
+        if located.iter().any(|extent| extent.content == Content::Unreadable) {
+            return false;
+        }
         located.retain(|extent| extent.content.slot().is_some());
         for group in located.chunks(BLOCKS_AT_ONCE as usize) {
             if blocks::read(files, None, group).await.iter().any(|(_, block)| block.is_err()) {

@@ -1,6 +1,7 @@
 //! What an owner does with a position once it counts: it records it, and deletes what it doesn't need.
 
 use crate::batch;
+use crate::end::latest_epoch;
 use crate::error::Result;
 use crate::file::{File, Kind};
 use crate::files::{Files, side_by_side};
@@ -8,6 +9,7 @@ use crate::io::{Io, Purpose};
 use crate::position::{Epoch, Position};
 use crate::view::View;
 use blockpool_block::{DiskId, Folder};
+use std::collections::BTreeSet;
 
 /// Records a position that counts outside its segment (D3), and deletes the record that it `replaces`.
 ///
@@ -22,13 +24,19 @@ pub async fn record(io: &impl Io, disk: DiskId, counted: Position, replaces: Opt
     Ok(())
 }
 
+/// Notes that the epoch has had a record, after its first. Unlike a record, this file keeps its name for as long as the
+/// epoch lasts, so even a slow copy of the folder gets it.
+pub async fn record_epoch(io: &impl Io, disk: DiskId, epoch: Epoch) -> Result<()> {
+    Files { io, folder: Folder::Disk(disk), purpose: Purpose::Logging }.create(File::Epoch(epoch)).await
+}
+
 /// S11, for the owner of `epoch` once its rename has landed. Gives the number of files deleted.
 ///
 /// Pass the view that the writer gave, or the base. Files become unneeded only at checkpoints, so call this when
 /// [`View::checkpoint`] has changed.
 pub async fn delete_unneeded(io: &impl Io, epoch: Epoch, counted: &View) -> Result<usize> {
     let files = counted.files(io, Purpose::Upkeep);
-    let listed = files.list().await?;
+    let (listed, doomed) = files.list_with_doomed().await?;
     let mut needed =
         if planted!(SnapshotNotNeeded) { Default::default() } else { counted.snapshots_files(files).await? };
     needed.files.extend(counted.own_files());
@@ -47,14 +55,46 @@ pub async fn delete_unneeded(io: &impl Io, epoch: Epoch, counted: &View) -> Resu
         File::Header(position) if position.epoch == epoch => position < counted.position(),
         File::Record(position) if position.epoch == epoch => Some(position) < newest_record,
         File::Numbered(file) => is_earlier(file.epoch),
+        File::Epoch(other) => is_earlier(other),
         File::Header(position) | File::Record(position) => is_earlier(position.epoch),
     };
-    let unneeded: Vec<&File> = listed.iter().filter(|file| !needed.contains(file)).filter(may_go).collect();
-
-    // A folder that has been rolled back needs its older files again (D2).
-    if !unneeded.is_empty() && !planted!(DeletesAfterRollback) {
-        batch::confirm(files, counted.position(), is_own).await?;
+    let is_unneeded = |file: &&File| !needed.contains(file) && may_go(file);
+    let [unneeded, left_over] = [&listed, &doomed].map(|all| Vec::from_iter(all.iter().filter(is_unneeded).copied()));
+    all(doomed.difference(&listed).filter(|file| needed.contains(file)).map(|file| files.spare(*file))).await?;
+    if unneeded.is_empty() && left_over.is_empty() {
+        return Ok(0);
     }
-    let deleted = side_by_side(unneeded.iter().map(|file| files.delete(**file))).await;
-    deleted.into_iter().collect::<Result<()>>().map(|()| unneeded.len())
+
+    // A folder that has been rolled back needs its older files again (D2), and a request may land at any later time. So
+    // a file is first renamed, which can be undone. A copy that needs it doesn't have the name that is then deleted.
+    let confirm = async || match planted!(DeletesAfterRollback) {
+        true => Ok(()),
+        false => batch::confirm(files, counted.position(), is_own).await,
+    };
+    let doom = async |file| match file {
+        File::Record(_) => Ok(file.name()),
+        _ => files.doom(file).await,
+    };
+    confirm().await?;
+    let mut names = BTreeSet::from_iter(all(unneeded.into_iter().map(doom)).await?);
+    names.extend(left_over.into_iter().map(File::doomed_name));
+    if let Err(error) = confirm().await {
+        // A later owner's deletes look the same.
+        if latest_epoch(io, counted.disk()).await?.is_none_or(|latest| latest.number <= epoch.number) {
+            undo_deletes(io, counted.disk()).await?;
+        }
+        return Err(error);
+    }
+    Ok(all(names.into_iter().map(|name| files.delete_name(name))).await?.len())
+}
+
+/// Gives their names back to the files that a sweep has begun to delete. Says whether there were any.
+pub async fn undo_deletes(io: &impl Io, disk: DiskId) -> Result<bool> {
+    let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover };
+    let (listed, doomed) = files.list_with_doomed().await?;
+    Ok(!all(doomed.difference(&listed).map(|file| files.spare(*file))).await?.is_empty())
+}
+
+async fn all<T>(work: impl IntoIterator<Item = impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
+    side_by_side(work).await.into_iter().collect()
 }

@@ -10,6 +10,7 @@ use crate::files::Files;
 use crate::io::{Io, Purpose};
 use crate::map::PageCache;
 use crate::position::{Epoch, FIRST_RESCUE_NUMBER, Position};
+use crate::rescued;
 use crate::view::View;
 use blockpool_block::{DiskId, FileName, Folder};
 use std::collections::BTreeSet;
@@ -26,57 +27,38 @@ pub struct End {
     pub given_up: Vec<FileName>,
 }
 
-/// The highest number of an epoch that has written to the folder. Only an epoch that was the head's writes, so a head
-/// with a lower number has gone back.
-pub async fn latest_epoch(io: &impl Io, disk: DiskId) -> Result<Option<u32>> {
+/// The latest epoch that has left a file in the folder. Only an epoch that was the head's does, so a head with a lower
+/// number has gone back.
+pub async fn latest_epoch(io: &impl Io, disk: DiskId) -> Result<Option<Epoch>> {
     let listed = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover }.list().await?;
-    let writer = |file| match file {
-        File::Numbered(file) => file,
-        File::Header(position) | File::Record(position) => FileId::of(position),
-    };
     // A host may rescue a log whose rename never landed (S8).
-    Ok(listed
-        .into_iter()
-        .map(writer)
-        .filter(|file| file.number < FIRST_RESCUE_NUMBER)
-        .map(|file| file.epoch.number)
-        .max())
+    let unless_rescued = |file: FileId| (file.number < FIRST_RESCUE_NUMBER).then_some(file.epoch);
+    let writer = |file| match file {
+        File::Numbered(file) => unless_rescued(file),
+        File::Header(position) | File::Record(position) => unless_rescued(FileId::of(position)),
+        File::Epoch(epoch) => Some(epoch),
+    };
+    Ok(listed.into_iter().filter_map(writer).max())
 }
 
-/// A whole rescue file of this epoch (S6, step 1). One whose files or mark are gone stands in for no holder.
-pub async fn find_rescue(io: &impl Io, disk: DiskId, epoch: Epoch) -> Result<Option<Position>> {
+/// The name of an empty file that shows [`latest_epoch`] that this epoch was the head's.
+pub fn proof_of(epoch: Epoch) -> FileName {
+    File::Epoch(epoch).name()
+}
+
+/// Whether the folder is seen to lack this position now. An array that fails shows nothing.
+pub async fn lacks(io: &impl Io, disk: DiskId, position: Position) -> bool {
     let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover };
-    whole_rescue(files, disk, epoch, &files.list().await?).await
+    matches!(batch::confirm(files, position, false).await, Err(Error::Damaged(_)))
 }
 
-async fn whole_rescue(
-    files: Files<'_, impl Io>,
-    disk: DiskId,
-    epoch: Epoch,
-    listed: &BTreeSet<File>,
-) -> Result<Option<Position>> {
-    let is_wanted =
-        |file: FileId| file.number >= FIRST_RESCUE_NUMBER && (file.epoch == epoch || planted!(OldRescueStandsIn));
-    for file in listed.iter().copied().rev() {
-        let positions = match file {
-            File::Header(position) if is_wanted(FileId::of(position)) => vec![position],
-            File::Numbered(log) if log.kind == Kind::Log && is_wanted(log) => batch::find_all(files, log, 0).await?,
-            _ => continue,
-        };
-        for position in positions {
-            if let Some(batch) = unless_damaged(Batch::read(files, position).await)?
-                && batch.has_its_files(files).await?
-                && unless_damaged(View::open_in(files, &PageCache::new(0), disk, position).await)?.is_some()
-            {
-                // Unless it is proven, its holder may have ended before the flush.
-                if let File::Numbered(log) = file {
-                    files.flush(log).await?;
-                }
-                return Ok(Some(position));
-            }
-        }
-    }
-    Ok(None)
+/// All that hold anything. A reopen keeps them if it can't tell which of them the lost state needs (D4).
+pub async fn all_files(io: &impl Io, disk: DiskId) -> Result<Vec<FileName>> {
+    Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover }.list().await.map(with_content)
+}
+
+fn with_content(listed: BTreeSet<File>) -> Vec<FileName> {
+    listed.into_iter().filter(|file| !matches!(file, File::Record(_) | File::Epoch(_))).map(File::name).collect()
 }
 
 /// A whole rescue file of the head's epoch, or else that epoch's last whole batch, or else the base. If damage hides
@@ -96,7 +78,7 @@ pub async fn find_end(
 ) -> Result<End> {
     let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover };
     let listed = files.list().await?;
-    let rescue = whole_rescue(files, disk, epoch, &listed).await?;
+    let rescue = rescued::choose(files, epoch, &listed).await?.map(|choice| choice.position);
     let is_history = |log: FileId| match log.number {
         // An earlier epoch's batches are states of the disk too. Its rescue files may hold writes that never committed.
         ..FIRST_RESCUE_NUMBER => log.epoch == epoch || log <= FileId::of(base),
@@ -113,7 +95,9 @@ pub async fn find_end(
             _ => {}
         }
     }
-    proven.extend(recorded.filter(|recorded| recorded.epoch.number >= epoch.number));
+    // Any one rescue of the epoch stands in for the others.
+    let is_replaced = |at: &Position| at.epoch == epoch && rescue.is_some();
+    proven.extend(recorded.filter(|recorded| recorded.epoch.number >= epoch.number && !is_replaced(recorded)));
     let floor = proven.last().copied().unwrap_or(base);
 
     let mut search = Search { files, cache, disk, epoch, base, proven, lost: None, torn: BTreeSet::new() };
@@ -122,13 +106,12 @@ pub async fn find_end(
         None => search.latest(&logs, None).await?.ok_or_else(|| Error::Damaged(FileId::of(floor).name()))?,
     };
 
-    // Any one rescue of the epoch stands in for the others.
     let is_rescued = view.position().is_rescue() && view.position().epoch == epoch;
     let lost = search.lost.filter(|lost| !(is_rescued && lost.epoch == epoch));
     let given_up = match lost {
         _ if planted!(NothingGivenUp) => Vec::new(),
         // What the lost position needs is unknown, and the next owner would delete it.
-        Some(_) => listed.into_iter().filter(|file| !matches!(file, File::Record(_))).map(File::name).collect(),
+        Some(_) => with_content(listed),
         None => search.torn.into_iter().map(FileId::name).collect(),
     };
     Ok(End { view, lost, given_up })
@@ -186,7 +169,16 @@ impl<I: Io> Search<'_, I> {
             // Its writer may have ended before the flush, and it is about to count. A folder that has lost a later
             // position may have gone back to before the flush, too.
             if !is_proven || self.lost.is_some() {
-                self.files.flush(FileId::of(position)).await?;
+                match self.files.flush(FileId::of(position)).await {
+                    // A checkpoint whose segment is gone has been opened from its header's own file.
+                    Err(Error::Damaged(_)) if is_proven => {}
+                    flushed => flushed?,
+                }
+                // It needs the headers before it, which may have gone back to before their flushes too.
+                let earlier: BTreeSet<FileId> = view.0.trail.iter().copied().map(FileId::of).collect();
+                for file in earlier.range(..FileId::of(position)) {
+                    unless_damaged(self.files.flush(*file).await)?;
+                }
             }
             return Ok(Some(view));
         }

@@ -45,11 +45,15 @@ impl FileId {
     }
 
     fn parse(stem: &str, suffix: &str) -> Option<FileId> {
-        let mut fields = stem.split('-').map(|field| u64::from_str_radix(field, 16).ok());
-        let epoch = Epoch { number: fields.next()??.try_into().ok()?, nonce: fields.next()?? };
+        let (epoch, number) = stem.rsplit_once('-')?;
         let (kind, _) = SUFFIXES.into_iter().find(|(_, known)| *known == suffix)?;
-        Some(FileId { epoch, number: fields.next()??.try_into().ok()?, kind })
+        Some(FileId { epoch: parse_epoch(epoch)?, number: u32::from_str_radix(number, 16).ok()?, kind })
     }
+}
+
+fn parse_epoch(text: &str) -> Option<Epoch> {
+    let (number, nonce) = text.split_once('-')?;
+    Some(Epoch { number: u32::from_str_radix(number, 16).ok()?, nonce: u64::from_str_radix(nonce, 16).ok()? })
 }
 
 /// Any file that the store makes.
@@ -61,6 +65,8 @@ pub(crate) enum File {
     Header(Position),
     /// It is empty, and its name says that the position has counted (D3).
     Record(Position),
+    /// It is empty, and says that this epoch was the head's, and that a folder without a record of it lacks something.
+    Epoch(Epoch),
 }
 
 impl File {
@@ -70,7 +76,17 @@ impl File {
             File::Numbered(file) => file.name(),
             File::Header(position) => format!("{}.header", hex(position)).into(),
             File::Record(position) => format!("{}.counted", hex(position)).into(),
+            File::Epoch(epoch) => format!("{:08x}-{:016x}.epoch", epoch.number, epoch.nonce).into(),
         }
+    }
+
+    /// The name that it has while it is being deleted. It is no longer, so that a full array takes the rename.
+    pub fn doomed_name(self) -> FileName {
+        self.name().replace('.', "_").into()
+    }
+
+    pub fn parse_doomed(name: &str) -> Option<File> {
+        File::parse(&name.replace('_', ".")).filter(|file| *file.doomed_name() == *name)
     }
 
     pub fn parse(name: &str) -> Option<File> {
@@ -79,6 +95,7 @@ impl File {
         let file = match suffix {
             "header" => File::Header(position()?),
             "counted" => File::Record(position()?),
+            "epoch" => File::Epoch(parse_epoch(stem)?),
             _ => File::Numbered(FileId::parse(stem, suffix)?),
         };
         (*file.name() == *name).then_some(file)

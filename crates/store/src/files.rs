@@ -58,8 +58,19 @@ impl<I: Io> Files<'_, I> {
 
     /// In order. Files with names that the store doesn't know are left out, and so are left alone.
     pub async fn list(self) -> Result<BTreeSet<File>> {
+        Ok(self.names().await?.iter().filter_map(|name| File::parse(name)).collect())
+    }
+
+    /// Also gives those that are being deleted.
+    pub async fn list_with_doomed(self) -> Result<(BTreeSet<File>, BTreeSet<File>)> {
+        let names = self.names().await?;
+        let parsed = |parse: fn(&str) -> Option<File>| names.iter().filter_map(|name| parse(name)).collect();
+        Ok((parsed(File::parse), parsed(File::parse_doomed)))
+    }
+
+    async fn names(self) -> Result<Vec<FileName>> {
         match self.ask("the disk's folder".into(), |folder, _| FolderOp::ListFiles { folder }).await? {
-            FolderReply::Files(names) => Ok(names.iter().filter_map(|name| File::parse(name)).collect()),
+            FolderReply::Files(names) => Ok(names),
             _ => Err(Error::Array("a listing has got the wrong kind of answer".into())),
         }
     }
@@ -74,7 +85,35 @@ impl<I: Io> Files<'_, I> {
     }
 
     pub async fn delete(self, file: impl Into<File>) -> Result<()> {
-        self.ask(file.into().name(), |folder, file| FolderOp::Delete { folder, file }).await.map(drop)
+        self.delete_name(file.into().name()).await
+    }
+
+    pub async fn delete_name(self, name: FileName) -> Result<()> {
+        self.ask(name, |folder, file| FolderOp::Delete { folder, file }).await.map(drop)
+    }
+
+    /// Gives the name that is then to be deleted. An array that has no room even for a rename must still be freed.
+    pub async fn doom(self, file: File) -> Result<FileName> {
+        match self.rename(file.name(), file.doomed_name()).await {
+            Err(Error::Full) => Ok(file.name()),
+            renamed => renamed.map(|()| file.doomed_name()),
+        }
+    }
+
+    pub async fn spare(self, doomed: File) -> Result<()> {
+        self.rename(doomed.doomed_name(), doomed.name()).await
+    }
+
+    async fn rename(self, from: FileName, to: FileName) -> Result<()> {
+        self.ask(from, |folder, file| FolderOp::Rename { folder, file, to }).await.map(drop)
+    }
+
+    pub async fn keep_given_up(self, file: File) -> Result<()> {
+        self.ask(file.name(), |folder, file| FolderOp::KeepGivenUp { disk: folder.disk(), file }).await.map(drop)
+    }
+
+    pub async fn close(self) -> Result<()> {
+        self.ask("the disk's folder".into(), |folder, _| FolderOp::Close { folder }).await.map(drop)
     }
 
     pub async fn flush(self, file: impl Into<File>) -> Result<()> {

@@ -166,6 +166,11 @@ impl State {
             }
             FolderOp::Length { folder, file } => return Ok(FolderReply::Length(self.file(folder, &file)?.length)),
             FolderOp::Delete { folder, file } => _ = self.folder(folder).map(|folder| folder.files.remove(&file)),
+            FolderOp::Rename { folder, file, to } => {
+                if let Ok(Directory { files, .. }) = self.folder(folder) {
+                    files.remove(&file).map(|file| files.insert(to, file));
+                }
+            }
             FolderOp::KeepGivenUp { file, disk } if self.file(Folder::GivenUp(disk), &file).is_ok() => {}
             FolderOp::KeepGivenUp { disk, file } => {
                 let kept = self.file(Folder::Disk(disk), &file)?.clone();

@@ -44,7 +44,7 @@ pub enum ReadingCommand {
 
 #[derive(Args)]
 pub struct FolderArguments {
-    /// Read the array's folder, or a snapshot or a copy of it, and ask no host or etcd what it holds
+    /// Read the array's folder, or a snapshot or a copy of it, which needs no host and no etcd
     #[arg(long, value_name = "FOLDER")]
     from: Option<PathBuf>,
     /// The name of the disk's own folder, if its manifest is lost, or if several disks have its name
@@ -90,14 +90,14 @@ impl From<ToleranceArguments> for Tolerance {
     }
 }
 
-/// With `--from` it reads no configuration.
+/// With `--from` it needs no configuration.
 pub async fn run(config: &Path, command: ReadingCommand) -> Result<()> {
     let (ReadingCommand::Export { from, .. } | ReadingCommand::Check { from, .. }) = &command;
-    let (folder, operator);
+    let (folder, etcd, operator);
     let source = match from.folder() {
         Some(from) => {
-            folder = from;
-            Source::Folder(&folder)
+            (etcd, folder) = (from.its_etcd(config).await, from);
+            Source::Folder(&folder, etcd.as_ref())
         }
         None => {
             operator = Operator::connect(&Config::load(config)?).await?;

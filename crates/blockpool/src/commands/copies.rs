@@ -79,6 +79,7 @@ mod tests {
 
     fn holding(epoch: Epoch, role: Role) -> DiskStatus {
         DiskStatus {
+            logged: None,
             id: DiskId(1),
             head: None,
             logs: vec![LogStatus { epoch, role, unlogged_bytes: 0, oldest_unlogged: Default::default() }],

@@ -38,7 +38,13 @@ impl<'a> Glance<'a> {
     /// Whether a whole rescue file is known to stand in for the head's holders (S9).
     pub async fn is_rescued(&self, disk: DiskId, head: &Head) -> bool {
         let io = Storage::of(self.array);
-        matches!(self.ask(blockpool_store::find_rescue(&io, disk, head.epoch)).await, Some(Ok(Some(_))))
+        matches!(self.ask(blockpool_store::has_rescue(&io, disk, head.epoch)).await, Some(Ok(true)))
+    }
+
+    /// Whether the folder has files of a later epoch than this head's. None if it can't be listed.
+    pub async fn is_old(&self, disk: DiskId, head: &Head) -> Option<bool> {
+        let latest = self.ask(blockpool_store::latest_epoch(&Storage::of(self.array), disk)).await?.ok()?;
+        Some(latest.is_some_and(|latest| latest.number > head.epoch.number))
     }
 
     async fn ask<T>(&self, question: impl Future<Output = T>) -> Option<T> {

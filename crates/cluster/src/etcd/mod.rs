@@ -5,6 +5,7 @@ mod catalog;
 mod cells;
 mod certificates;
 mod client;
+mod counted;
 mod endpoints;
 mod error;
 mod identity;

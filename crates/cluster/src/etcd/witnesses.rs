@@ -11,6 +11,7 @@ impl Etcd {
     pub async fn execute(&self, op: EtcdOp) -> EtcdReply {
         let entry = match op {
             EtcdOp::Read { disk } => self.witness(disk).await,
+            EtcdOp::ReadFurthest { disk } => self.furthest_witness(disk).await,
             EtcdOp::Raise { disk, entry } => self.raise_witness(disk, *entry).await.map(Some),
         };
         match entry {

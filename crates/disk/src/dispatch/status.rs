@@ -3,6 +3,7 @@
 use super::table::Table;
 use crate::interface::command::Trouble;
 use crate::interface::status::{DiskStatus, LogStatus, Role, Stats};
+use crate::procedures::reopen::own_mark;
 use crate::state::disk::{Disk, Troubles};
 use crate::state::log::Log;
 use crate::state::mirror::Rescue;
@@ -35,6 +36,7 @@ pub(crate) fn of_disk(disk: &Disk) -> DiskStatus {
         id: disk.id(),
         head: state.head().cloned(),
         logs: owned.chain(mirrored).chain(sealed).collect(),
+        logged: state.head().filter(|head| head.owner() == Some(disk.io.me)).and_then(|head| own_mark(&state, head)),
         connections: state.connections.values().map(|connection| connection.token()).collect(),
         waiting_for_handover: incoming
             .filter_map(|it| Some((it.token()?, now.since(it.writes.front()?.arrived))))

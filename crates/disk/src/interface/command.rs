@@ -1,7 +1,7 @@
 //! What operators and the daemon ask of a disk.
 
 use super::head::{Head, MarkChange, Switches};
-use blockpool_block::{AttachmentChange, Incarnation, Refusal, SessionId};
+use blockpool_block::{AttachmentChange, Image, Incarnation, Refusal, SessionId};
 use blockpool_store::{Change, Description, Position};
 use serde::{Deserialize, Serialize};
 
@@ -55,10 +55,14 @@ pub struct Prospect {
     /// etcd's, if the array has gone back behind it.
     pub witnessed: Option<Head>,
     pub position: Position,
+    /// The image that it rests on there.
+    pub origin: Option<Image>,
     /// A later position that was reported as durable, or that the folder is known to have had.
     pub lost: Option<Position>,
     /// These stay unreadable until they are written again. They are counted only if the folder's end shows damage.
     pub unreadable_blocks: u64,
+    /// Those that can't be read in full. They too are looked for only then.
+    pub damaged_snapshots: Vec<String>,
     /// Some reads keep failing, and were taken for bad sectors. A last batch that has one and was never reported as
     /// durable is given up, also if `lost` is None. So ask again later if the array may only be unwell.
     pub is_salvaged: bool,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
     pub head: Head,
-    /// A position of that head's epoch that a drain has reported as durable.
+    /// A position of that head's epoch that the folder is known to have had, as after a drain.
     pub drained: Option<Position>,
 }
 
@@ -25,6 +25,10 @@ impl Witness {
 #[derive(Clone, Debug)]
 pub enum EtcdOp {
     Read {
+        disk: DiskId,
+    },
+    /// The same, with the position that the head's owner has last told etcd of, if that is beyond the last drain's.
+    ReadFurthest {
         disk: DiskId,
     },
     /// Stores the entry if there is none, or if it [replaces](Witness::replaces) the one that is there.

@@ -3,7 +3,7 @@
 use super::command::Trouble;
 use super::head::Head;
 use blockpool_block::{DiskId, Incarnation, Token};
-use blockpool_store::Epoch;
+use blockpool_store::{Epoch, Position};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -14,6 +14,9 @@ pub struct DiskStatus {
     /// The newest that the host knows.
     pub head: Option<Head>,
     pub logs: Vec<LogStatus>,
+    /// How far the host has logged as that head's owner. Only its own daemon is told.
+    #[serde(skip)]
+    pub logged: Option<Position>,
     /// The token of each connection on this host.
     pub connections: Vec<Option<Token>>,
     /// Incoming connections whose writes wait, with the longest wait (A5).

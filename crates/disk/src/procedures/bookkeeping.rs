@@ -26,7 +26,12 @@ pub(crate) async fn record(disk: Disk, epoch: Epoch) {
         if planted!(DurableBeforeRecord) {
             note();
         }
-        if let Err(error) = blockpool_store::record(&Array::of(&disk), disk.id(), counted.position(), replaces).await {
+        let (array, id) = (Array::of(&disk), disk.id());
+        let mut recorded = blockpool_store::record(&array, id, counted.position(), replaces).await;
+        if recorded.is_ok() && replaces.is_none() {
+            recorded = blockpool_store::record_epoch(&array, id, epoch).await;
+        }
+        if let Err(error) = recorded {
             disk.state().troubles.upkeep = Some(error.into());
             backoff.wait(&disk.io).await;
             continue;

@@ -42,7 +42,7 @@ pub(crate) async fn inherit(disk: &Disk, head: &Head) -> Result<Inheritance, Tro
             return Ok(log);
         }
     }
-    let rescued = blockpool_store::find_rescue(&Array::of(disk), disk.id(), head.epoch).await;
+    let rescued = take_rescue(disk, head).await;
     if let Ok(Some(position)) = rescued {
         return Ok(Inheritance::of(position));
     }
@@ -54,6 +54,10 @@ pub(crate) async fn inherit(disk: &Disk, head: &Head) -> Result<Inheritance, Tro
     let has_member = head.holders().any(|host| host != me && disk.peers.borrow().is_member(host));
     disk.state().late_logs += u32::from(has_member);
     Err(rescued.map_or_else(Trouble::from, |_| Trouble::NoHolder(head.holders().collect())))
+}
+
+async fn take_rescue(disk: &Disk, head: &Head) -> blockpool_store::Result<Option<Position>> {
+    blockpool_store::take_rescue(&Array::of(disk), disk.id(), head.epoch, disk.config.store).await
 }
 
 /// None if the holder is silent or lacks the log.

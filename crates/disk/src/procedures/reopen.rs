@@ -1,38 +1,80 @@
 //! Goes on from the folder alone, when no holder can be sealed or the array has lost something (S10, D4).
 
 use super::array::{Array, Patient};
-use super::inherit::{Inheritance, inherit};
-use super::witness::{read_entry, read_head};
+use super::inherit::{Inheritance, ask_for_rescue, inherit};
+use super::witness::{raise, read_furthest, read_head, read_unwitnessed};
 use super::{home, strays};
 use crate::interface::command::{CommandError, Prospect, Trouble};
 use crate::interface::head::{Head, Tenure};
-use crate::state::disk::Disk;
+use crate::runtime::io::Backoff;
+use crate::state::disk::{Disk, State};
 use crate::state::lease::LEASE_GIVEN;
+use crate::state::mirror::Mirror;
 use blockpool_block::{FileName, FolderOp};
-use blockpool_store::{End, Error, Io, Position, Salvage, View, check, find_end, is_tail_sound};
+use blockpool_store::{
+    End, Error, Io, Position, Report, Salvage, View, all_files, check, find_end, is_tail_sound, keep_rescues,
+    undo_deletes,
+};
+use std::time::Duration;
+
+/// On a full array a rescue never ends, and the reopen then says what it waits for.
+const RESCUED_WITHIN: Duration = Duration::from_secs(20);
 
 /// Also gives the files that a reopen would give up.
 pub(crate) async fn survey(disk: &Disk) -> Result<(Prospect, Vec<FileName>), CommandError> {
     let _waiting = disk.wait_for_array(false);
-    let entry = read_entry(disk).await?;
-    let drained = entry.as_ref().and_then(|entry| entry.drained);
+    let entry = read_furthest(disk).await?;
+    let mut drained = entry.as_ref().and_then(|entry| entry.drained);
     entry.inspect(|entry| disk.learn(&entry.head));
     let known = disk.state().head().cloned();
     if known.as_ref().is_some_and(|known| known.tenure == Tenure::Deleted) {
         return Err(CommandError::Deleted);
     }
+    // What this holder knows goes to etcd, so that the host which checks this survey goes by it too (R28).
+    let mark = known.as_ref().and_then(|known| own_mark(&disk.state(), known));
+    if let Some(known) = known.as_ref().filter(|_| mark > drained) {
+        drained = raise(disk, known, mark).await?.drained;
+    }
     let (array, head) = (Patient(Array::of(disk)), read_head(disk).await?);
-    let witnessed = known.filter(|known| known.supersedes(head.epoch));
-    let strict = examine(disk, &array, &head, witnessed.as_ref(), drained, false).await;
+    let (head, witnessed) = match known {
+        Some(known) => (head.clone(), known.supersedes(head.epoch).then_some(known)),
+        None => {
+            // Of a head that only the files tell of, nothing is known but its epoch.
+            let (head, later) = read_unwitnessed(disk, head).await?;
+            (head.clone(), later.map(|epoch| Head { tenure: Tenure::Closed, ..head.renewed(epoch) }))
+        }
+    };
+    let mut strict = examine(disk, &array, &head, witnessed.as_ref(), drained, false).await;
+    // An owner's deletes may have begun in a folder that had just gone back.
+    let is_suspect = witnessed.is_some() || !matches!(strict, Ok((End { lost: None, .. }, _)));
+    if is_suspect && undo_deletes(&array, disk.id()).await? {
+        strict = examine(disk, &array, &head, witnessed.as_ref(), drained, false).await;
+    }
     let is_salvaged = matches!(strict, Err(Error::Array(_)));
-    let (End { view, lost, given_up }, unreadable_blocks) = match is_salvaged {
+    let (End { view, lost, mut given_up }, Report { unreadable_blocks, damaged_snapshots, .. }) = match is_salvaged {
         true => examine(disk, &Salvage(&array), &head, witnessed.as_ref(), drained, true).await?,
         false => strict?,
     };
-    Ok((Prospect { head, witnessed, position: view.position(), lost, unreadable_blocks, is_salvaged }, given_up))
+    if witnessed.is_some() {
+        given_up = all_files(&array, disk.id()).await?;
+    }
+    let (position, origin) = (view.position(), view.description().origin.clone());
+    Ok((
+        Prospect { head, witnessed, position, origin, lost, unreadable_blocks, damaged_snapshots, is_salvaged },
+        given_up,
+    ))
 }
 
-/// Where the folder ends, and how many blocks are unreadable there.
+/// The latest position of the head's epoch that this host, as a holder, knows the folder to have had.
+pub(crate) fn own_mark(state: &State, head: &Head) -> Option<Position> {
+    let owner = state.owner.as_ref().filter(|owner| owner.head.epoch == head.epoch);
+    let owned = owner.and_then(|owner| Some(owner.marks.as_ref()?.counted().position()));
+    let mirrored = state.mirrors.get(&head.epoch).map(Mirror::mark);
+    let sealed = state.sealed.get(&head.epoch).map(|sealed| sealed.mark);
+    owned.or(mirrored).or(sealed).filter(|mark| mark.epoch() == head.epoch)
+}
+
+/// Where the folder ends, and what is unreadable there.
 async fn examine(
     disk: &Disk,
     array: &impl Io,
@@ -40,7 +82,7 @@ async fn examine(
     witnessed: Option<&Head>,
     drained: Option<Position>,
     is_salvaged: bool,
-) -> Result<(End, u64), Error> {
+) -> Result<(End, Report), Error> {
     let end_of = async |head: &Head| find_end(array, &disk.pages, disk.id(), head.epoch, head.base, drained).await;
     let mut end = end_of(head).await;
     // An owner with leases doesn't see the head go back. It may have logged on, and deleted what that head needs.
@@ -57,8 +99,8 @@ async fn examine(
     let end = end?;
     // After a power cut thousands of disks are reopened, so only one that shows damage is read whole (D13).
     let is_suspect = is_salvaged || witnessed.is_some() || end.lost.is_some() || !is_tail_sound(array, &end.view).await;
-    let unreadable_blocks = if is_suspect { check(array, &end.view).await?.unreadable_blocks } else { 0 };
-    Ok((end, unreadable_blocks))
+    let report = if is_suspect { check(array, &end.view).await? } else { Report::default() };
+    Ok((end, report))
 }
 
 /// Takes the place of step 1. A log that can still be had is better than the folder, and so is tried first.
@@ -67,11 +109,17 @@ pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Res
     let newest = accepted.witnessed.as_ref().unwrap_or(&accepted.head);
     // Only what has counted is written back (S13), and a mere loss of the holders takes none of that.
     let loses_counted = accepted.witnessed.is_some() || accepted.lost.is_some();
+    let mut drops_writes = false;
     match inherit(disk, newest).await {
-        Ok(log) if !loses_counted && log.source.is_some() => {
+        Ok(log) if log.source.is_some() => {
             match View::open(&array, &disk.pages, disk.id(), log.mark).await {
-                Ok(_) => return Ok(log),
-                Err(Error::Damaged(_)) => {}
+                Ok(_) if !loses_counted => return Ok(log),
+                // The log has all that the folder has lost.
+                Ok(_) if log.mark <= accepted.position => {
+                    keep(disk, all_files(&array, disk.id()).await?).await?;
+                    return Ok(log);
+                }
+                Ok(_) | Err(Error::Damaged(_)) => drops_writes = !log.pieces.is_empty(),
                 Err(error) => return Err(error.into()),
             }
         }
@@ -91,8 +139,9 @@ pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Res
     if prospect != *accepted {
         return Err(CommandError::ProspectChanged);
     }
-    for file in given_up {
-        disk.io.folder(FolderOp::KeepGivenUp { disk: disk.id(), file }).await.map_err(Trouble::from)?;
+    keep(disk, given_up).await?;
+    if drops_writes {
+        disk.io.within(RESCUED_WITHIN, keep_log(disk, newest)).await.ok_or(Trouble::Rescuing)??;
     }
     if planted!(ReopenTakesBase) {
         return Ok(Inheritance::of(prospect.head.base));
@@ -100,7 +149,27 @@ pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Res
     let mut log = Inheritance::of(prospect.position);
     if loses_counted || newest.undoes_strays {
         let view = View::open(&Salvage(&Patient(array)), &disk.pages, disk.id(), log.mark).await?;
-        log.pieces = strays::overwriting_log(disk, &view).await?;
+        log.pieces = strays::overwriting_log(disk, &view, loses_counted).await?;
     }
     Ok(log)
+}
+
+async fn keep(disk: &Disk, files: Vec<FileName>) -> Result<(), Trouble> {
+    for file in files {
+        disk.io.folder(FolderOp::KeepGivenUp { disk: disk.id(), file }).await?;
+    }
+    Ok(())
+}
+
+/// Has a holder write out the log that the folder has no mark for, and keeps that among what is given up.
+async fn keep_log(disk: &Disk, head: &Head) -> Result<(), Trouble> {
+    let mut backoff = Backoff::default();
+    loop {
+        let log = inherit(disk, head).await?;
+        if log.pieces.is_empty() {
+            return Ok(keep_rescues(&Array::of(disk), disk.id(), head.epoch).await?);
+        }
+        ask_for_rescue(disk, head.epoch, log.source);
+        backoff.wait(&disk.io).await;
+    }
 }

@@ -1,12 +1,12 @@
 //! Writes a holder's log to a file that then stands in for it (S9).
 
 use super::array::Array;
-use super::witness::look;
+use super::witness::{look, read_head};
 use crate::runtime::io::Backoff;
 use crate::state::disk::Disk;
 use crate::state::log::to_store;
 use crate::state::mirror::Rescue;
-use blockpool_store::Epoch;
+use blockpool_store::{Epoch, Position};
 
 /// Seals the log, if the host has it. The task ends with the log.
 pub(crate) fn begin(disk: &Disk, epoch: Epoch) {
@@ -37,7 +37,15 @@ async fn write(disk: Disk, epoch: Epoch) {
     let (array, mut backoff) = (Array::for_writes_since(&disk, since), Backoff::default());
     let _urgent = disk.batch_under_way(since);
     let position = loop {
-        match blockpool_store::rescue(&array, disk.id(), epoch, rank, mark, &log, disk.config.store).await {
+        let rescued = async {
+            let position =
+                blockpool_store::rescue(&array, disk.id(), epoch, rank, mark, &log, disk.config.store).await?;
+            if is_folder_old(&disk, epoch, mark).await {
+                blockpool_store::keep_rescues(&array, disk.id(), epoch).await?;
+            }
+            blockpool_store::Result::Ok(position)
+        };
+        match rescued.await {
             Ok(position) => break position,
             Err(error) => disk.state().troubles.folder = Some(error.into()),
         }
@@ -53,4 +61,15 @@ async fn write(disk: Disk, epoch: Epoch) {
             (sealed.mark, sealed.pieces, sealed.rescue) = (position, Vec::new(), Rescue::Done);
         }
     });
+}
+
+/// The operator will replace such a folder, and a rescue that is only there would go with it.
+async fn is_folder_old(disk: &Disk, epoch: Epoch, mark: Position) -> bool {
+    let lacks_mark = blockpool_store::lacks(&Array::of(disk), disk.id(), mark).await;
+    let has_landed = disk.state().head().is_some_and(|known| known.epoch == epoch);
+    match read_head(disk).await {
+        Ok(head) if head.epoch == epoch => lacks_mark,
+        Ok(head) => has_landed && !head.supersedes(epoch),
+        Err(_) => lacks_mark,
+    }
 }

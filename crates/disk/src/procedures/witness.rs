@@ -1,12 +1,13 @@
 //! Finds a disk's head on the array, and checks it against etcd (S7).
 
+use super::array::Array;
 use super::detour;
 use crate::interface::command::Trouble;
 use crate::interface::etcd::{EtcdOp, EtcdReply, Witness};
 use crate::interface::head::{Head, Tenure};
 use crate::state::disk::Disk;
 use blockpool_block::{FolderOp, FolderReply};
-use blockpool_store::Position;
+use blockpool_store::{Epoch, Position};
 
 /// A head that the disk had, on the array and in etcd, at some moment during the call. Callers share their looks.
 pub(crate) async fn look(disk: &Disk) -> Result<Head, Trouble> {
@@ -29,7 +30,23 @@ async fn look_afresh(disk: &Disk) -> Result<Head, Trouble> {
     let mut head = match known {
         Some(known) if known.tenure == Tenure::Deleted => return Ok(known),
         Some(known) if is_confirmed(disk, &known).await => known,
-        _ => read_or_deleted(disk).await?,
+        Some(_) => read_or_deleted(disk).await?,
+        None => {
+            let head = read_or_deleted(disk).await?;
+            match read_entry(disk).await? {
+                Some(entry) if entry.head == head && disk.state().head().is_none() => {
+                    disk.learn(&head);
+                    return Ok(head);
+                }
+                Some(_) => head,
+                None => match read_unwitnessed(disk, head).await? {
+                    (head, None) => head,
+                    (head, Some(later)) => {
+                        return Err(Trouble::WentBack { on_array: head.epoch.number, witnessed: later.number });
+                    }
+                },
+            }
+        }
     };
     loop {
         let Some(newer) = witness(disk, &head).await? else {
@@ -42,6 +59,20 @@ async fn look_afresh(disk: &Disk) -> Result<Head, Trouble> {
         }
         head = again;
     }
+}
+
+/// For a head that has just been read, and that etcd knows nothing of. Gives the present one, and a later epoch if the
+/// folder's files show that it has had one.
+pub(crate) async fn read_unwitnessed(disk: &Disk, head: Head) -> Result<(Head, Option<Epoch>), Trouble> {
+    if head.tenure == Tenure::Deleted {
+        return Ok((head, None));
+    }
+    let latest = blockpool_store::latest_epoch(&Array::of(disk), disk.id()).await?;
+    let after = |head: &Head| latest.filter(|latest| latest.number > head.epoch.number);
+    // Another host may have changed the head, and written, since it was read.
+    let head = if after(&head).is_some() { read_head(disk).await? } else { head };
+    let later = after(&head);
+    Ok((head, later))
 }
 
 async fn is_confirmed(disk: &Disk, head: &Head) -> bool {
@@ -87,7 +118,15 @@ pub(crate) async fn witness(disk: &Disk, head: &Head) -> Result<Option<Head>, Tr
 }
 
 pub(crate) async fn read_entry(disk: &Disk) -> Result<Option<Witness>, Trouble> {
-    match disk.io.etcd(EtcdOp::Read { disk: disk.id() }).await {
+    ask_for_entry(disk, EtcdOp::Read { disk: disk.id() }).await
+}
+
+pub(crate) async fn read_furthest(disk: &Disk) -> Result<Option<Witness>, Trouble> {
+    ask_for_entry(disk, EtcdOp::ReadFurthest { disk: disk.id() }).await
+}
+
+async fn ask_for_entry(disk: &Disk, op: EtcdOp) -> Result<Option<Witness>, Trouble> {
+    match disk.io.etcd(op).await {
         EtcdReply::Entry(entry) => Ok(entry.map(|entry| *entry)),
         EtcdReply::Unknown => Err(Trouble::NoEtcd),
     }

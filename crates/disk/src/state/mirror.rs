@@ -31,6 +31,10 @@ impl Mirror {
         Mirror { id, owner, rank, term, mark, through: 0, log: Log::default() }
     }
 
+    pub fn mark(&self) -> Position {
+        self.mark
+    }
+
     pub fn holding(&self) -> Holding {
         Holding::Through { sequence: self.through, mark: self.mark, term: self.term }
     }

@@ -233,7 +233,7 @@ impl Rig {
         if *etcd_calls_left == Some(0) || cut_off.contains(&host) || without_etcd.contains(&host) {
             return EtcdReply::Unknown;
         }
-        let (EtcdOp::Read { disk } | EtcdOp::Raise { disk, .. }) = op;
+        let (EtcdOp::Read { disk } | EtcdOp::ReadFurthest { disk } | EtcdOp::Raise { disk, .. }) = op;
         if let EtcdOp::Raise { entry, .. } = op
             && self.etcd.get(&disk).is_none_or(|stored| entry.replaces(stored))
         {

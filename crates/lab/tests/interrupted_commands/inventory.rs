@@ -18,6 +18,7 @@ const NOT_COUNTED: &[&str] = &[
     ".blockpool/visits",
     ".blockpool/chute.spare.",
     ".blockpool/spare-room.",
+    "/blockpool/counted/",
     "/blockpool/latest-visit",
     "/blockpool/members/",
     "/blockpool/runs/",

@@ -9,7 +9,7 @@ scripts! {
     idle_disks_garbage_keeps_array_full, [LoopDevices], Open("busy can't be drained for lack of room");
     odd_resize_stops_luns_write_back, [LoopDevices], Open("no drain succeeds after the resize");
     backup_hangs_while_etcd_is_down, [], Open("with etcd down, the backup's read gives");
-    lost_last_segment_blocks_reopen, [], Open("one lost segment makes every reopen fail");
+    lost_last_segment_blocks_reopen, [], Fixed;
     lost_path_pins_durable_flush_vm, [Qemu, Fuse], Open("the migration has not ended after a minute");
     overtaken_recover_never_ends, [], Open("looks at the marker still runs 60 s after");
     lone_host_cannot_reopen_plain_disk, [], Open("the reopen fails");

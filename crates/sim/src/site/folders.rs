@@ -43,9 +43,11 @@ impl Folders {
             FolderOp::SwapHead { from, to, .. } => {
                 *head.as_mut().filter(|head| **head == from).ok_or(FolderError::Missing)? = to
             }
+            FolderOp::ListFiles { folder: Folder::GivenUp(_) } => return Err(FolderError::Missing),
             FolderOp::ListFiles { .. } => return Ok(FolderReply::Files(files.keys().cloned().collect())),
             FolderOp::Create { file, .. } => _ = files.entry(file).or_default(),
             FolderOp::Delete { file, .. } => _ = files.remove(&file),
+            FolderOp::Rename { file, to, .. } => _ = files.remove(&file).map(|file| files.insert(to, file)),
             FolderOp::Write { file, offset, payload, .. } => {
                 write(files.get_mut(&file).ok_or(FolderError::Missing)?, offset, payload)
             }

@@ -209,3 +209,62 @@ fn an_end_that_has_gone_back_to_before_its_flush_outlasts_a_power_cut() {
         assert!(export(&array, &end) == before, "back to op {to}");
     }
 }
+
+#[test]
+fn deletes_that_land_after_the_folder_has_gone_back_take_nothing_of_it() {
+    for late_from in 0.. {
+        let mut disk = sparse();
+        let (array, copy, then) = (disk.array.clone(), disk.array.fork(), disk.history.last().unwrap().clone());
+        let cut = disk.cut_of(0..64);
+        block_on(disk.writer.append(&array, &cut)).unwrap();
+        let view = block_on(disk.writer.checkpoint(&array)).unwrap();
+        let ops = std::cell::Cell::new(0);
+        let tick = || _ = (ops.replace(ops.get() + 1) == late_from).then(|| array.roll_back_to(&copy));
+        let deleted = block_on(delete_unneeded(&Ticking(&array, &tick), disk.epoch, &view));
+        if ops.get() <= late_from {
+            return assert!(deleted.unwrap() > 0);
+        }
+        let (blocks, refused) = export(&array, &disk.find_end(&array).unwrap().view);
+        assert!(refused.is_empty() && blocks == then, "from op {late_from}");
+    }
+}
+
+#[test]
+fn a_reader_stops_at_what_has_counted_until_deletes_show_that_more_has() {
+    let mut disk = sparse();
+    let (array, counted, cut) = (disk.array.clone(), disk.position(), disk.cut_of(0..64));
+    let read = |end: &View| block_on(open_counted(&array, end, counted)).unwrap().position();
+    assert_eq!(read(&block_on(disk.writer.append(&array, &cut)).unwrap()), counted);
+    let (checkpoint, cut) = (disk.change(Change::Reset { origin: None }).unwrap(), disk.cut_of(0..1));
+    let end = block_on(disk.writer.append(&array, &cut)).unwrap();
+    assert_eq!(read(&end), counted);
+    block_on(delete_unneeded(&array, disk.epoch, &checkpoint)).unwrap();
+    assert_eq!(read(&end), checkpoint.position());
+}
+
+#[test]
+fn an_end_whose_base_has_gone_back_to_before_its_flush_outlasts_a_power_cut() {
+    let mut ends = 0;
+    for to in 0.. {
+        let mut disk = Disk::new(layered(64), Settings::default());
+        let (array, cut, copy) = (disk.array.clone(), disk.cut_of(40..60), MemoryArray::new());
+        let ops = std::cell::Cell::new(0);
+        let tick = || _ = (ops.replace(ops.get() + 1) == to).then(|| copy.roll_back_to(&array));
+        let base = block_on(disk.writer.append(&Ticking(&array, &tick), &cut)).unwrap().position();
+        if ops.get() <= to {
+            return assert!(ends > 1);
+        }
+        disk.take_over(base);
+        array.roll_back_to(&copy);
+        let cut = disk.cut_of(0..1);
+        if disk.append(&cut).is_ok() {
+            ends += 1;
+            let before = export(&array, &disk.find_end(&array).unwrap().view);
+            for _ in 0..10 {
+                let array = array.fork();
+                array.power_cut(&mut disk.random);
+                assert!(export(&array, &disk.find_end(&array).unwrap().view) == before, "back to op {to}");
+            }
+        }
+    }
+}

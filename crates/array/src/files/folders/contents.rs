@@ -111,6 +111,11 @@ impl FolderFile<'_> {
         if_present(self.place.if_there(|place| fs::remove_file(place.path()))).map(drop)
     }
 
+    pub fn rename(&self, to: &Place) -> io::Result<()> {
+        self.contents.close(self.key.0, Some(&self.key.1));
+        if_present(self.place.if_there(|place| fs::rename(place.path(), to.path()))).map(drop)
+    }
+
     fn read_through(&self, handle: Arc<Handle>, bytes: &Range<u64>) -> io::Result<Bytes> {
         let length = checked_length(bytes)?;
         self.with_handle(handle, |handle| handle.file.read_at_most(bytes.start, length))

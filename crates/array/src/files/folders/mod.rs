@@ -147,6 +147,9 @@ impl Folders {
             FolderOp::ReadBack { folder, file, bytes } => find(folder, file)?.read_back(bytes).map(FolderReply::Bytes),
             FolderOp::Length { folder, file } => find(folder, file)?.length().map(FolderReply::Length),
             FolderOp::Delete { folder, file } => find(folder, file)?.delete().map(done),
+            FolderOp::Rename { folder, file, to } => {
+                find(folder, file)?.rename(&place_of(*folder).entry(to)?).map(done)
+            }
             FolderOp::KeepGivenUp { disk, file } => {
                 keep_given_up(&place_of_disk(disk).entry(file)?, &place_of(Folder::GivenUp(*disk))).map(done)
             }

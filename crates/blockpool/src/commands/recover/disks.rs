@@ -35,6 +35,8 @@ enum State {
     Awaited,
     /// None of its holders has answered or left a rescue file, so it waits (S10).
     Orphaned,
+    /// Its folder has files of a later epoch than its head. etcd doesn't get that head, so hosts find this too (S7).
+    GoneBack,
     /// It is never served again (D11). It keeps its name, so that the command that was removing it can be finished.
     HalfRemoved,
     /// It is listed all the same, since hosts may be able to read it (R26).
@@ -78,6 +80,10 @@ impl Disks {
     pub fn problems(&self) -> impl Iterator<Item = String> {
         self.0.iter().filter_map(|Disk { record: DiskRecord { name, .. }, state, .. }| match state {
             State::Whole | State::Awaited | State::Orphaned => None,
+            State::GoneBack => Some(format!(
+                "{name} waits, since its folder is an old copy; put the right one back, or see what \
+                 `blockpool disk reopen {name}` would lose"
+            )),
             State::HalfRemoved => Some(format!("{name} was being deleted or released; run that command again")),
             State::Unread(Trouble::NoFolder) => {
                 Some(format!("{name}: its folder is missing; if it was being deleted or released, run that again"))
@@ -112,10 +118,15 @@ async fn look(array: &Array, record: DiskRecord, roll: &Roll, folder_is_current:
     let glance = Glance::at(array);
     let head = glance.head(record.id).await.unwrap_or_else(|| Err(Trouble::Array("it doesn't answer".into())));
     let is_doubted = !folder_is_current && is_lun(array, &record);
+    let is_old = match &head {
+        Ok(head) if head.tenure != Tenure::Deleted => glance.is_old(record.id, head).await,
+        _ => Some(false),
+    };
     let state = match &head {
         _ if is_doubted && may_overwrite_newer(array, record.id, &head, roll).await => State::HeldBack,
         Err(trouble) => State::Unread(trouble.clone()),
         Ok(Head { tenure: Tenure::Deleted, .. }) => State::HalfRemoved,
+        Ok(_) if is_old == Some(true) => State::GoneBack,
         Ok(Head { tenure: Tenure::Closed, .. }) => State::Whole,
         Ok(head) if glance.is_rescued(record.id, head).await => State::Whole,
         Ok(head) if head.holders().any(|holder| roll.is_leaving(holder)) => State::Awaited,
@@ -132,7 +143,8 @@ async fn look(array: &Array, record: DiskRecord, roll: &Roll, folder_is_current:
         }
         Err(_) => None,
     };
-    Disk { is_undescribed: described.is_none(), record: described.unwrap_or(record), head: head.ok(), state }
+    let head = head.ok().filter(|_| is_old == Some(false));
+    Disk { is_undescribed: described.is_none(), record: described.unwrap_or(record), head, state }
 }
 
 async fn may_overwrite_newer(array: &Array, disk: DiskId, head: &Result<Head, Trouble>, roll: &Roll) -> bool {

@@ -2,20 +2,25 @@
 
 use super::BLOCK;
 use super::backup::{Found, FromFolder};
+use super::own_array::if_etcd_answers;
 use crate::commands::folders::{Backup, Blocks, CheckedImage, Pieces, Reader, Storage, page_cache};
 use crate::commands::upgrade::{OldContent, OldPieces, ensure_no_saved_logs};
 use crate::commands::{Operator, notice};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::{Block, BlockRange, DiskId, Image};
-use blockpool_disk::{Head, Switches, Tenure, Witness};
-use blockpool_store::{self as store, Description, End, Export, Piece, Position, Salvage, View};
+use blockpool_cluster::etcd::Etcd;
+use blockpool_disk::{Head, HeadFormat, Switches, Tenure, Witness};
+use blockpool_store::{
+    self as store, Description, End, Export, Io, PageCache, Piece, Position, Records, Salvage, View,
+};
+use futures::future::OptionFuture;
 
 /// Where a disk is read.
 #[derive(Clone, Copy)]
 pub enum Source<'a> {
     Cluster(&'a Operator),
-    /// This needs no host and no etcd.
-    Folder(&'a FromFolder),
+    /// This needs no host and no etcd. One is given only if the folder is its cluster's array.
+    Folder(&'a FromFolder, Option<&'a Etcd>),
 }
 
 /// What the operator does without, to have the rest.
@@ -50,11 +55,11 @@ impl Source<'_> {
         let (mut disk, images) = match self {
             Source::Cluster(operator) => {
                 let record = operator.disk(name).await?;
-                let witness = operator.etcd.witness(record.id).await?;
+                let witness = operator.etcd.furthest_witness(record.id).await?;
                 let disk = open_folder(Storage::of(&operator.array), record.id, witness, tolerance).await?;
                 (disk, Vec::from_iter(record.origin))
             }
-            Source::Folder(from) => open_in(from, name, tolerance).await?,
+            Source::Folder(from, etcd) => open_in(from, etcd, name, tolerance).await?,
         };
         if let Some(name) = snapshot {
             disk = disk.into_snapshot(name).await?;
@@ -71,19 +76,25 @@ impl Source<'_> {
     }
 
     pub(super) async fn open_image(self, disk: &StoredDisk, origin: Option<&Image>) -> Result<Option<CheckedImage>> {
-        if let (Source::Folder(from), Storage::Backup(backup), Some(origin)) = (self, &disk.storage, origin) {
+        if let (Source::Folder(from, _), Storage::Backup(backup), Some(origin)) = (self, &disk.storage, origin) {
             from.place_image(backup, origin)?;
         }
         CheckedImage::open_if_any(&disk.storage, origin).await
     }
 }
 
-async fn open_in(from: &FromFolder, name: &str, tolerance: Tolerance) -> Result<(StoredDisk, Vec<Image>)> {
+async fn open_in(
+    from: &FromFolder,
+    etcd: Option<&Etcd>,
+    name: &str,
+    tolerance: Tolerance,
+) -> Result<(StoredDisk, Vec<Image>)> {
     let (backup, (found, images)) = (Backup::open(&from.folder)?, from.find(name)?);
     let storage = Storage::Backup(backup.clone());
     let disk = match found {
         Found::Folder(id) => {
-            let disk = open_folder(storage, id, None, tolerance).await?;
+            let witness = OptionFuture::from(etcd.map(|etcd| if_etcd_answers(etcd.furthest_witness(id)))).await;
+            let disk = open_folder(storage, id, witness.flatten().flatten(), tolerance).await?;
             match &disk.description.home {
                 Some(home) => from.place_volume(&backup, &home.volume, home.adopted.is_empty())?,
                 None => ensure!(from.volume.is_none(), "it is layered and has no volume, so leave --volume out"),
@@ -112,32 +123,67 @@ async fn open_folder(
     // Whatever shows a later epoch is read before the head, since a head that is in use only ever rises.
     let written_in = store::latest_epoch(&storage, id).await;
     let mut head = storage.head(id).await?;
-    let is_head_old =
-        written_in? > Some(head.epoch.number) || witness.as_ref().is_some_and(|it| it.head.supersedes(head.epoch));
+    let is_head_old = written_in?.is_some_and(|it| it.number > head.epoch.number)
+        || witness.as_ref().is_some_and(|it| it.head.supersedes(head.epoch));
     let (cache, drained, mut doubted) = (page_cache(), witness.and_then(|witness| witness.drained), None);
-    let end = loop {
+    let (view, lacks_writes) = loop {
         ensure!(
             head.tenure != Tenure::Deleted || tolerance.allows_older,
             "it has been deleted or released; to take what is left of it, add --allow-older"
         );
-        let mut end = store::find_end(&storage, &cache, id, head.epoch, head.base, drained).await;
-        if tolerance.allows_older && matches!(end, Err(store::Error::Array(_))) {
-            end = store::find_end(&Salvage(&storage), &cache, id, head.epoch, head.base, drained).await;
+        let mut found = find_state(&storage, &cache, id, &head, drained).await;
+        if tolerance.allows_older && matches!(found, Err(store::Error::Array(_))) {
+            found = find_state(&Salvage(&storage), &cache, id, &head, drained).await;
         }
         // An owner may have gone on, and deleted what was just found. Damage looks the same twice.
-        let finding = Some((head.epoch, end.as_ref().map(|end| end.lost).map_err(Clone::clone)));
-        if matches!(end, Ok(End { lost: None, .. })) || finding == doubted {
-            break end?;
+        let finding = Some((head.epoch, found.as_ref().map(|(_, lack)| *lack).map_err(Clone::clone)));
+        // A later owner deletes the epoch's records too, so that it seems to have written nothing.
+        let is_beyond_base = matches!(&found, Ok((view, None)) if view.position() > head.base);
+        let now = if is_beyond_base { head.clone() } else { storage.head(id).await? };
+        let is_settled = now == head || head.owner().is_none();
+        if matches!(found, Ok((_, None))) && is_settled || finding == doubted {
+            break found.map(|(view, lack)| (view, lack.is_some()))?;
         }
-        (doubted, head) = (finding, storage.head(id).await?);
+        (doubted, head) = (finding, now);
     };
-    if end.lost.is_some() || is_head_old {
+    if lacks_writes || is_head_old {
         let finding = "its folder is damaged, or was not copied at one instant, and lacks writes that it once had";
         ensure!(tolerance.allows_older, "{finding}; to export or restore what is left, add --allow-older");
         notice(finding);
     }
-    let (description, switches) = (end.view.description().clone(), head.switches);
-    Ok(StoredDisk { storage, description, switches, content: Content::Folder(head.into(), end.view) })
+    let (description, switches) = (view.description().clone(), head.switches);
+    Ok(StoredDisk { storage, description, switches, content: Content::Folder(head.into(), view) })
+}
+
+/// What shows that a folder has had more than it has.
+#[derive(Clone, Copy, PartialEq)]
+enum Lack {
+    Position(Position),
+    Records,
+}
+
+/// The latest state that no takeover goes back behind (S4). Of a folder that lacks something, it is the latest of all.
+async fn find_state(
+    io: &impl Io,
+    cache: &PageCache,
+    id: DiskId,
+    head: &Head,
+    witnessed: Option<Position>,
+) -> store::Result<(View, Option<Lack>)> {
+    let End { view: end, lost, .. } = store::find_end(io, cache, id, head.epoch, head.base, witnessed).await?;
+    if lost.is_some() || head.owner().is_none() || end.position() > head.base && end.position().is_rescue() {
+        return Ok((end, lost.map(Lack::Position)));
+    }
+    let counted = match store::find_records(io, &end, head.epoch).await? {
+        Records::Newest(position) => position,
+        // Under such a head no file says whether there have been records.
+        Records::NoneYet if head.format == HeadFormat::First && end.position() > head.base => {
+            return Ok((end, Some(Lack::Records)));
+        }
+        Records::NoneYet => head.base,
+        Records::Lost => return Ok((end, Some(Lack::Records))),
+    };
+    Ok((store::open_counted(io, &end, counted).await?, None))
 }
 
 impl StoredDisk {

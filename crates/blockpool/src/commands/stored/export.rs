@@ -32,7 +32,7 @@ pub async fn export_disk(moment: Moment<'_>, path: &Path) -> Result<()> {
                 read => read?,
             }
             output.finish(path, disk.description.size_bytes).with_context(cant_write)?;
-            if let Source::Folder(_) = moment.source {
+            if let Source::Folder(..) = moment.source {
                 disk.say_if_in_use(moment.name);
             }
             return Ok(());

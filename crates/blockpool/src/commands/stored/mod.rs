@@ -6,6 +6,7 @@ mod disk;
 mod export;
 mod image;
 mod moment;
+mod own_array;
 mod restore;
 
 pub use backup::FromFolder;

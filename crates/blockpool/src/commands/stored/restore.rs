@@ -5,7 +5,8 @@
 
 use super::BLOCK;
 use super::backup::FromFolder;
-use super::disk::{self, Source, StoredDisk, Tolerance};
+use super::disk::{Source, StoredDisk, Tolerance};
+use super::own_array::is_same_folder;
 use crate::commands::disk_names::Heir;
 use crate::commands::folders::{CheckedImage, NewFolder, Storage};
 use crate::commands::image_names::UsedName;
@@ -29,21 +30,10 @@ pub struct Restore {
 
 pub async fn restore_disk(operator: &Operator, restore: &Restore) -> Result<()> {
     let (claims, name) = (operator.claims(), restore.new_name.as_ref().unwrap_or(&restore.name));
-    let (source, cant_restore) = (Source::Folder(&restore.from), || format!("can't restore {}", restore.name));
+    let (source, cant_restore) = (restore.source(operator), || format!("can't restore {}", restore.name));
     check_name(name)?;
     let disk =
         source.open(&restore.name, restore.snapshot.as_deref(), restore.tolerance).await.with_context(cant_restore)?;
-    if let disk::Content::Folder(head, view) = &disk.content
-        && !restore.tolerance.allows_older
-        && let Ok(heads) = operator.heads_of(view.disk()).await
-        && heads.on_array.as_ref() == Some(head)
-        && heads.current().is_none()
-    {
-        bail!(
-            "{}: the array has gone back to this state; to restore it all the same, add --allow-older",
-            cant_restore()
-        );
-    }
     check_size(disk.description.size_bytes)?;
     operator.ensure_enough_hosts().await?;
     operator.ensure_is_no_left_out_name(name).await?;
@@ -73,6 +63,11 @@ pub async fn restore_disk(operator: &Operator, restore: &Restore) -> Result<()> 
 }
 
 impl Restore {
+    fn source<'a>(&'a self, operator: &'a Operator) -> Source<'a> {
+        let is_own = operator.folder.as_ref().is_some_and(|array| is_same_folder(array, &self.from.folder));
+        Source::Folder(&self.from, is_own.then_some(&operator.etcd))
+    }
+
     /// As a claim records it.
     fn command(&self) -> Result<String> {
         let names = if self.new_name.is_some() { format!("--as NAME {}", self.name) } else { "NAME".into() };
@@ -88,7 +83,7 @@ async fn copy(
     claimed: &Claimed,
     origin: Option<Image>,
 ) -> Result<(Description, Head)> {
-    let (claims, source, size_bytes) = (operator.claims(), Source::Folder(&restore.from), disk.description.size_bytes);
+    let (claims, source, size_bytes) = (operator.claims(), restore.source(operator), disk.description.size_bytes);
     let is_plain = disk.description.home.is_some();
     // A home volume holds the image's blocks too, and so does a disk that has lost its image.
     let image = match &origin {

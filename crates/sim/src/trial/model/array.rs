@@ -19,10 +19,6 @@ pub(crate) struct Array {
     /// What hosts have written, which their handles go on reading once the array has gone back. Only such trials keep it.
     pub written: Option<MemoryArray>,
     has_gone_back: bool,
-    /// Who has listed which folder since then. A sweep begins with that, so other hosts' deletes were on their way.
-    listed_since: BTreeSet<(Incarnation, Folder)>,
-    /// What those deletes have taken.
-    deleted_late: Vec<(Folder, FileName, Vec<u8>)>,
     /// Listings may still show these.
     just_deleted: Vec<(Folder, FileName)>,
     /// Those that have not been fenced.
@@ -58,17 +54,12 @@ impl Array {
             {
                 return self.written.as_ref().unwrap_or(&self.contents).apply(op);
             }
-            FolderOp::Delete { folder, file } => {
-                self.just_deleted.push((*folder, file.clone()));
-                if self.has_gone_back && !self.listed_since.contains(&(host, *folder)) {
-                    self.deleted_late
-                        .extend(self.contents.file(*folder, file).map(|bytes| (*folder, file.clone(), bytes)));
-                }
+            FolderOp::Delete { folder, file } | FolderOp::Rename { folder, file, .. } => {
+                self.just_deleted.push((*folder, file.clone()))
             }
             FolderOp::Close { folder } => self.handles.retain(|(its, open, _), _| (*its, open) != (host, folder)),
             FolderOp::ConfirmHead { .. } if dice.percent(5) => return Ok(FolderReply::Confirmed(false)),
             FolderOp::ListFiles { folder } => {
-                self.listed_since.extend(self.has_gone_back.then_some((host, *folder)));
                 let Ok(FolderReply::Files(files)) = self.contents.apply(op.clone()) else {
                     return Err(FolderError::Missing);
                 };
@@ -157,13 +148,6 @@ impl Array {
     pub fn go_back_to(&mut self, earlier: &MemoryArray) {
         self.contents.roll_back_to(earlier);
         self.has_gone_back = true;
-    }
-
-    /// A copy in which the deletes that were on their way when it went back are undone.
-    pub fn without_late_deletes(&self) -> MemoryArray {
-        let array = self.contents.fork();
-        self.deleted_late.iter().for_each(|(folder, file, bytes)| array.set_file(*folder, file, Some(bytes)));
-        array
     }
 
     pub fn has_gone_back(&self) -> bool {

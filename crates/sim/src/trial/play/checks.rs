@@ -181,22 +181,17 @@ impl World {
         Ok(())
     }
 
-    /// Deletes that were on their way when the array went back may have taken the last checkpoint that it had. No rule
-    /// can prevent that, and such a disk refuses to be reopened.
-    pub fn give_up_ruined_disks(&mut self) -> Checked {
+    /// Deletes that were on their way when the array went back must not have taken the last checkpoint that it had.
+    pub fn check_no_disk_is_ruined(&mut self) -> Checked {
         self.run_for(Duration::from_secs(10))?;
         for subject in self.live_subjects() {
             let id = self.subjects[subject].id;
             let witnessed = self.etcd.get(&id).map(|entry| entry.head.clone());
             let heads: Vec<Head> = self.head(subject).into_iter().chain(witnessed).collect();
-            let has_a_state = |array: MemoryArray| heads.iter().any(|head| end_of(&array, id, head).is_ok());
-            if !has_a_state(self.array.contents.fork()) {
-                Verdict::NeededMissing.unless(has_a_state(self.array.without_late_deletes()), || {
-                    format!("{id:?} has no state left, and not through deletes that were on their way")
-                })?;
-                self.subjects[subject].is_deleted = true;
-                self.count("disk ruined by a rollback");
-            }
+            let array = self.array.contents.fork();
+            _ = block_on(blockpool_store::undo_deletes(&array, id));
+            let has_a_state = heads.iter().any(|head| end_of(&array, id, head).is_ok());
+            Verdict::NeededMissing.unless(has_a_state, || format!("{id:?} has no state left"))?;
         }
         Ok(())
     }

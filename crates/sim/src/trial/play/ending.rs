@@ -15,7 +15,7 @@ impl World {
         self.trace(|| "CALM".into());
         if self.array.has_gone_back() {
             (0..self.nodes.len()).try_for_each(|host| self.crash(host))?;
-            self.give_up_ruined_disks()?;
+            self.check_no_disk_is_ruined()?;
         }
         self.end_hosts_that_cannot_know()?;
         let is_up =
