@@ -3,6 +3,7 @@
 use super::array::Array;
 use super::ask::{REPEAT_AFTER, ask_patiently};
 use super::rescue;
+use super::witness::read_head;
 use crate::interface::command::Trouble;
 use crate::interface::head::{Head, Tenure};
 use crate::interface::message::{Answer, Message, Page, Question};
@@ -58,6 +59,25 @@ pub(crate) async fn inherit(disk: &Disk, head: &Head) -> Result<Inheritance, Tro
 
 async fn take_rescue(disk: &Disk, head: &Head) -> blockpool_store::Result<Option<Position>> {
     blockpool_store::take_rescue(&Array::of(disk), disk.id(), head.epoch, disk.config.store).await
+}
+
+/// Like [`inherit`], but fails if the folder lacks the log's mark. A new head in a folder that has gone back would make
+/// the right copy an old one (D2), which only a delete needn't mind.
+pub(crate) async fn inherit_confirmed(disk: &Disk, head: &Head, deletes: bool) -> Result<Inheritance, Trouble> {
+    let log = inherit(disk, head).await?;
+    if deletes || log.mark == head.base || !blockpool_store::lacks(&Array::of(disk), disk.id(), log.mark).await {
+        return Ok(log);
+    }
+    // A later owner deletes this one's files.
+    if read_head(disk).await? != *head {
+        return Err(Trouble::Contended);
+    }
+    if log.mark.is_rescue()
+        && let Some(position) = take_rescue(disk, head).await?
+    {
+        return Ok(if position == log.mark { log } else { Inheritance::of(position) });
+    }
+    Err(Trouble::Damaged(format!("its batch at {:?} (epoch/segment/block) is missing, damaged or old", log.mark)))
 }
 
 /// None if the holder is silent or lacks the log.

@@ -1,6 +1,6 @@
 //! Changes a disk's head (S6). Failover, a move, attaching, a change of peer and closing are all this one procedure.
 
-use super::inherit::{Inheritance, ask_for_rescue, inherit, while_telling_holders};
+use super::inherit::{Inheritance, ask_for_rescue, inherit_confirmed, while_telling_holders};
 use super::witness::{read_head, witness};
 use super::{detour, logging, reopen};
 use crate::interface::command::{CommandError, Trouble};
@@ -46,7 +46,7 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
         let mut log = match aim {
             Aim::Reopen(accepted) => reopen::inherit_from_folder(disk, accepted).await?,
             Aim::Tidy { base, .. } => Inheritance::of(*base),
-            _ => match inherit(disk, &head).await {
+            _ => match inherit_confirmed(disk, &head, plan.tenure == Wanted::Deleted).await {
                 // With no attachment, a holder that is only cut off can take no more writes.
                 Err(Trouble::NoHolder(_)) if plan.tenure == Wanted::Deleted => Inheritance::of(head.base),
                 log => log?,

@@ -15,5 +15,5 @@ scripts! {
     recover_forgets_what_holders_knew, [], Open("with its old token and no reopen, the VM's");
     restore_from_array_forgets_drain, [], Fixed;
     export_from_array_passes_old_folder, [], Fixed;
-    right_folder_is_taken_for_old, [], Open("the right files are back, but the disk");
+    right_folder_is_taken_for_old, [], Fixed;
 }

@@ -12,7 +12,7 @@ scripts! {
     reopen_deletes_what_it_gives_up, [], Fixed;
     reopen_drops_living_holders_writes, [], Fixed;
     reopen_erases_only_copy_from_volume, [], Fixed;
-    reopen_hides_that_image_is_gone, [], Open("the reopen has promised an earlier state");
+    reopen_hides_that_image_is_gone, [], Fixed;
     advised_reopen_shows_no_damage, [Fuse], Fixed;
-    reopen_is_silent_on_lost_snapshots, [], Open("the reopen names no damage and asks for no");
+    reopen_is_silent_on_lost_snapshots, [], Fixed;
 }
