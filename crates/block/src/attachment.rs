@@ -34,7 +34,7 @@ pub struct Attachments {
     /// That of a migration's destination.
     pub incoming: Option<Attachment>,
     /// The token that is current, or was so last. No other has written since. None if the disk's content has been
-    /// replaced since then, as by a reopen.
+    /// replaced since then, as by a reopen. A save puts the name of its memory here, which a reserved token leaves.
     pub last_writer: Option<Token>,
 }
 
@@ -55,12 +55,17 @@ pub enum AttachmentChange {
     Attach(Attachment),
     /// The same, for a VM whose memory was saved under the token `after`. It needs the disk as it has left it.
     Resume { attachment: Attachment, after: Token },
+    /// The first half of a `Resume`, for a guest that doesn't run yet. The memory can still be resumed elsewhere, until a
+    /// `Resume` of this attachment follows.
+    Reserve { attachment: Attachment, after: Token },
     /// Adds the incoming one (A5). `from` is the host that the caller believes to have the current one.
     AttachIncoming { attachment: Attachment, from: Option<HostId> },
     /// Removes this one and no other (A6).
     Detach(Token),
     /// The same, for a VM that has ended with no save. No memory can then be resumed after this token.
     Retire(Token),
+    /// The same, for a VM that is saved. It can be resumed only after `memory`, which names one copy of its memory.
+    Save { token: Token, memory: Token },
     /// If this one is current, removes it and makes the incoming one current (A6).
     HandoverFrom(Token),
     /// The same, if this one is incoming (A6).
@@ -80,6 +85,20 @@ pub enum Refusal {
     OtherSource(Attachment),
     #[error("it has had another writer since the VM's memory was saved")]
     ChangedSince,
+}
+
+impl AttachmentChange {
+    /// The attachment that it may add.
+    pub fn addition(self) -> Option<Attachment> {
+        use AttachmentChange::*;
+        match self {
+            Attach(attachment)
+            | Resume { attachment, .. }
+            | Reserve { attachment, .. }
+            | AttachIncoming { attachment, .. } => Some(attachment),
+            Detach(_) | Retire(_) | Save { .. } | HandoverFrom(_) | HandoverTo(_) => None,
+        }
+    }
 }
 
 impl Attachments {
@@ -102,19 +121,27 @@ impl Attachments {
 
     /// The attachments after a change. A change that has been made, or whose token is gone, leaves them as they are.
     pub fn after(self, change: AttachmentChange) -> Result<Attachments, Refusal> {
-        use AttachmentChange::{Attach, AttachIncoming, Detach, HandoverFrom, HandoverTo, Resume, Retire};
+        use AttachmentChange::{
+            Attach, AttachIncoming, Detach, HandoverFrom, HandoverTo, Reserve, Resume, Retire, Save,
+        };
         let (Attach(Attachment { token, .. })
         | Resume { attachment: Attachment { token, .. }, .. }
         | AttachIncoming { attachment: Attachment { token, .. }, .. }
+        | Reserve { attachment: Attachment { token, .. }, .. }
+        | Save { token, .. }
         | Detach(token)
         | Retire(token)
         | HandoverFrom(token)
         | HandoverTo(token)) = change;
         Ok(match (change, self.standing(token)) {
-            (Resume { after, .. }, Standing::Revoked) if self.last_writer != Some(after) => {
+            (Resume { after, .. } | Reserve { after, .. }, Standing::Revoked) if self.last_writer != Some(after) => {
                 return Err(Refusal::ChangedSince);
             }
             (Attach(attachment) | Resume { attachment, .. }, Standing::Revoked) => self.with_only(Some(attachment)),
+            (Reserve { attachment, after }, Standing::Revoked) => {
+                Attachments { last_writer: Some(after), ..self.with_only(Some(attachment)) }
+            }
+            (Resume { .. }, Standing::Current) => Attachments { last_writer: Some(token), ..self },
             (AttachIncoming { attachment, from }, Standing::Revoked) => self.with_incoming(attachment, from)?,
             (Detach(_), Standing::Current) if crate::planted!(DetachHandsOver) => self.with_only(self.incoming),
             (Detach(_), Standing::Current) => Attachments { current: None, ..self },
@@ -122,7 +149,10 @@ impl Attachments {
             (Retire(_), _) if self.last_writer == Some(token) => {
                 Attachments { last_writer: Some(token.retired()), ..self.after(Detach(token))? }
             }
-            (Retire(_), _) => self.after(Detach(token))?,
+            (Save { memory, .. }, _) if self.last_writer == Some(token) => {
+                Attachments { last_writer: Some(memory), ..self.after(Detach(token))? }
+            }
+            (Retire(_) | Save { .. }, _) => self.after(Detach(token))?,
             (HandoverFrom(_), Standing::Current) | (HandoverTo(_), Standing::Incoming) => self.with_only(self.incoming),
             _ => self,
         })
@@ -293,6 +323,19 @@ mod tests {
         assert_eq!(after(&[resume]), Err(Refusal::ChangedSince));
         let written_since = [Attach(SOURCE), Attach(DESTINATION), Detach(DESTINATION.token), resume];
         assert_eq!(after(&written_since), Err(Refusal::ChangedSince));
+    }
+
+    #[test]
+    fn a_save_can_be_reserved_again_until_it_is_resumed() {
+        let (memory, token) = (Token(9), SOURCE.token);
+        let reserve = |attachment| Reserve { attachment, after: memory };
+        let saved_and_then = |more: &[_]| after(&[&[Attach(SOURCE), Save { token, memory }], more].concat());
+        assert_eq!(saved_and_then(&[Reserve { attachment: OTHER, after: token }]), Err(Refusal::ChangedSince));
+        for ending in [reserve(DESTINATION), Retire(DESTINATION.token), Save { token, memory }] {
+            assert_eq!(saved_and_then(&[reserve(DESTINATION), ending, reserve(OTHER)]).unwrap().current, Some(OTHER));
+        }
+        let resume = Resume { attachment: DESTINATION, after: memory };
+        assert_eq!(saved_and_then(&[reserve(DESTINATION), resume, reserve(OTHER)]), Err(Refusal::ChangedSince));
     }
 
     #[test]

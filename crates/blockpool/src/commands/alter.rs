@@ -23,6 +23,23 @@ impl FirstLook {
     }
 }
 
+/// For a reset or a revert. No hook tells of a save that is deleted, so the operator may overrule that mark.
+pub(super) fn ensure_not_kept(
+    DiskRecord { name, .. }: &DiskRecord,
+    head: &Head,
+    if_attached: IfAttached,
+) -> Result<()> {
+    ensure!(
+        !head.marks.overlaid,
+        "an overlay rests on disk {name}, and would be corrupted; commit or discard that, and boot the VM from the disk itself"
+    );
+    ensure!(
+        !head.marks.saved || if_attached != IfAttached::Refuse,
+        "a saved VM may need disk {name} as it is; shut that VM down, or if its save is gone, add --force"
+    );
+    Ok(())
+}
+
 impl Operator {
     /// Any change but a reset, whose image must be held first. Gives the disk as it is afterwards.
     ///
@@ -34,6 +51,7 @@ impl Operator {
             let head = self.head(disk).await?;
             if let Change::Revert { .. } = change {
                 self.ensure_unused(disk, &head, if_attached).await?;
+                ensure_not_kept(disk, &head, if_attached)?;
                 first.ensure_no_writer_since(disk, &head)?;
             }
             if let Some(description) = self.try_to_alter(disk, change.clone(), &head).await? {

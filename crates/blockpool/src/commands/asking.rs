@@ -169,11 +169,10 @@ impl Errand<'_> {
     /// that of a token that becomes current, which makes it the owner. Such commands are on the path of every VM's start,
     /// and so read the list of all members only if they must.
     async fn host_to_ask(&self, owner: Option<Incarnation>, turn: usize) -> Result<Result<LiveHost, String>> {
-        use AttachmentChange::{Attach, AttachIncoming, Resume};
         let Operator { contacts, etcd, .. } = self.operator;
         let staying = async |host: HostId| anyhow::Ok(etcd.member(host).await?.filter(|live| !live.member.leaving));
         let change = if let Command::ChangeAttachments { change, .. } = self.command { Some(change) } else { None };
-        if let Some(Attach(attachment) | Resume { attachment, .. } | AttachIncoming { attachment, .. }) = change {
+        if let Some(attachment) = change.and_then(AttachmentChange::addition) {
             return Ok(staying(attachment.host).await?.ok_or("the daemon of its new host isn't running".into()));
         }
         // An owner that is cut off from etcd is no member, but still serves its disks.

@@ -31,6 +31,15 @@ pub struct AttachOptions {
     pub force: bool,
     /// Made by the same rename.
     pub marks: MarkChange,
+    pub planned: Option<Planned>,
+}
+
+/// A token that the caller has noted. It is never sent with another `seen`, which could revive it after its end. So the
+/// attach fails with [`CommandError::Overtaken`] if that is no longer the [`Head::attachments_since`].
+#[derive(Clone, Copy, Debug)]
+pub struct Planned {
+    pub token: Token,
+    pub seen: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -39,6 +48,8 @@ pub enum AttachMode {
     Start,
     /// For a VM whose memory was saved under this token. Refused if the disk has had another writer since.
     Resume { after: Token },
+    /// The same, but the memory stays valid until `resume_reserved`.
+    Reserve { after: Token },
     /// For a migration's destination. `from` is the host that must have the current attachment.
     Incoming { from: Option<String> },
 }
@@ -84,11 +95,14 @@ impl Operator {
             _ => None,
         };
         let token = loop {
-            let (head, token) = (self.head(&record).await?, Token(rand::random()));
+            let head = self.head(&record).await?;
+            let Planned { token, seen } =
+                options.planned.unwrap_or(Planned { token: Token(rand::random()), seen: head.attachments_since });
             let attachment = Attachment { token, host: host.id.host, name, multi_conn: options.multi_conn };
             let change = match options.mode {
                 AttachMode::Start => AttachmentChange::Attach(attachment),
                 AttachMode::Resume { after } => AttachmentChange::Resume { attachment, after },
+                AttachMode::Reserve { after } => AttachmentChange::Reserve { attachment, after },
                 AttachMode::Incoming { .. } => AttachmentChange::AttachIncoming { attachment, from: source },
             };
             let revokes = !matches!(options.mode, AttachMode::Incoming { .. });
@@ -98,16 +112,13 @@ impl Operator {
             {
                 bail!("disk {disk} is in use on {user}; stop its client first, or take the disk from it with --force");
             }
-            match self
-                .command(
-                    &record,
-                    Command::ChangeAttachments { change, marks: options.marks, seen: head.attachments_since },
-                )
-                .await?
-            {
+            match self.command(&record, Command::ChangeAttachments { change, marks: options.marks, seen }).await? {
                 Ok(_) => break token,
                 Err(CommandError::Refused(refusal)) => bail!("can't attach disk {disk}: {}", explain(disk, refusal)),
                 Err(CommandError::Deleted) => bail!("disk {disk} has just been deleted"),
+                Err(error @ CommandError::Overtaken) if options.planned.is_some() => {
+                    return Err(error).context(format!("disk {disk} has just changed, so repeat this"));
+                }
                 Err(CommandError::Overtaken) => {
                     ensure!(Instant::now() < deadline, "other commands keep attaching disk {disk}; end those first");
                 }
@@ -140,22 +151,6 @@ impl Operator {
             Handover::To(token) => AttachmentChange::HandoverTo(token),
         };
         self.revoke(disk, change).await
-    }
-
-    /// Changes the marks as `decide` says of the newest head, and asks it again if they or the attachments change meanwhile.
-    /// The same rename detaches the token, if one is given.
-    pub async fn mark(&self, disk: &str, detach: Option<Token>, decide: impl Fn(&Head) -> MarkChange) -> Result<()> {
-        let record = self.disk(disk).await?;
-        // Detaching a token that the disk never had does nothing (A6).
-        let change = AttachmentChange::Detach(detach.unwrap_or_else(|| Token(rand::random())));
-        loop {
-            let head = self.head(&record).await?;
-            let (marks, seen) = (decide(&head), head.attachments_since);
-            match self.command(&record, Command::ChangeAttachments { change, marks, seen }).await? {
-                Err(CommandError::Overtaken) => {}
-                verdict => return verdict.map(drop).with_context(|| format!("can't mark disk {disk}")),
-            }
-        }
     }
 
     /// A host is asked even if etcd shows the change, since the array's head may be ahead of etcd's.

@@ -14,7 +14,11 @@ const READ_WITHIN: Duration = Duration::from_secs(30);
 
 impl Operator {
     pub(crate) async fn attachments_of(&self, disk: &str) -> Result<Attachments> {
-        Ok(self.head(&self.disk(disk).await?).await?.attachments)
+        Ok(self.head_of(disk).await?.attachments)
+    }
+
+    pub(crate) async fn head_of(&self, disk: &str) -> Result<Head> {
+        self.head(&self.disk(disk).await?).await
     }
 
     pub(crate) async fn has_disk(&self, name: &str) -> Result<bool> {
@@ -68,9 +72,9 @@ impl Operator {
         timeout(READ_WITHIN, read).await.with_context(|| format!("{} doesn't answer", host.name))?
     }
 
-    /// Whether a write of that incoming token waits (A5).
-    pub(crate) async fn waits_for_handover(&self, token: Token) -> Result<bool> {
-        let survey = self.contacts.survey().await?;
-        Ok(survey.disks().flat_map(|disk| &disk.waiting_for_handover).any(|(waiter, _)| *waiter == token))
+    /// The incoming tokens that have a write waiting on that host (A5).
+    pub(crate) async fn tokens_waiting_for_handover(&self, host: &str) -> Result<Vec<Token>> {
+        let status = self.contacts.status_now(self.host(host).await?.address).await.map_err(anyhow::Error::msg)?;
+        Ok(status.host.disks.iter().flat_map(|disk| &disk.waiting_for_handover).map(|(token, ..)| *token).collect())
     }
 }

@@ -1,11 +1,11 @@
 //! Takes layered disks back to their image, or on to another (D12, D15).
 
-use super::alter::FirstLook;
+use super::alter::{FirstLook, ensure_not_kept};
 use super::attach::IfAttached;
 use super::records::Reading;
 use super::{Operator, first_failure, notice};
 use anyhow::{Result, bail, ensure};
-use blockpool_block::{Attachments, DiskRecord, Hold, Image, ImageId, Token};
+use blockpool_block::{DiskRecord, Hold, Image, ImageId, Token};
 use blockpool_disk::Head;
 use blockpool_store::Change;
 use futures::{StreamExt, stream};
@@ -31,7 +31,7 @@ enum Reset {
 impl Operator {
     /// Discards all that these disks have written. If one is refused, the others are still reset.
     ///
-    /// A disk is never taken from a running VM. If it has auto-reset, it gets the image once that VM has shut down.
+    /// A disk is never taken from a running or saved VM. If it has auto-reset, it gets the image once that VM has shut down.
     pub async fn reset_disks(&self, selection: &Selection, to: Option<&str>, if_attached: IfAttached) -> Result<()> {
         let (disks, parent) = self.selected(selection).await?;
         let image = if let Some(name) = to { Some(self.image_to_clone(name).await?) } else { None };
@@ -43,6 +43,7 @@ impl Operator {
             let judge = async |head: &Head| match self
                 .ensure_unused(disk, head, if_attached)
                 .await
+                .and(ensure_not_kept(disk, head, if_attached))
                 .and(first.ensure_no_writer_since(disk, head))
             {
                 Ok(()) => Ok(Reset::Now),
@@ -75,32 +76,31 @@ impl Operator {
     /// Ends the token of a VM that has shut down, by a reset if the disk has auto-reset. That is left out if another has
     /// had the disk since or is about to get it, so this may be late or repeated.
     pub async fn end_after_shutdown(&self, name: &str, token: Token) -> Result<()> {
-        let is_due = async |Head { attachments, .. }: &Head, record: &DiskRecord| {
+        let is_due = async |Head { attachments, marks, .. }: &Head, record: &DiskRecord| {
             // An earlier try may have got as far as removing the attachments.
             let is_last = attachments.last_writer.map_or(record.next_origin.is_some(), |writer| writer == token);
-            Ok(is_last && attachments.iter().all(|it| it.token == token))
+            Ok(is_last && !marks.is_kept() && attachments.iter().all(|it| it.token == token))
         };
         if self.auto_reset(name, is_due).await? { Ok(()) } else { self.retire_token(name, token).await }
     }
 
-    /// For a VM that boots. It resets a disk with auto-reset if that is still owed, or if the VM `has_run` on it since the
-    /// last reset.
-    pub async fn reset_before_start(&self, name: &str, has_run: impl Fn(&Attachments) -> bool) -> Result<()> {
+    /// For a VM that boots. It resets a disk with auto-reset if a VM has used it, or another image waits for it.
+    /// Gives a head under which no reset is due.
+    pub async fn reset_before_start(&self, name: &str) -> Result<Head> {
         let is_due = async |head: &Head, record: &DiskRecord| {
-            if record.next_origin.is_none() && !has_run(&head.attachments) {
+            if record.next_origin.is_none() && !head.marks.used {
                 return Ok(false);
             }
             self.ensure_not_running(&record.name, head).await.map(|()| true)
         };
-        self.auto_reset(name, is_due).await.map(drop)
-    }
-
-    /// For a disk whose VM has ended without a word to its manager, and whose attachments can't show that any more.
-    pub(super) async fn owe_auto_reset(&self, disk: &DiskRecord) -> Result<()> {
-        let judge = async |head: &Head, record: &DiskRecord| {
-            Ok(if has_auto_reset(head, record) { Reset::Later } else { Reset::Never })
-        };
-        self.reset(disk, None, judge).await.map(drop)
+        loop {
+            self.auto_reset(name, is_due).await?;
+            let record = self.disk(name).await?;
+            let head = self.head(&record).await?;
+            if !(head.marks.used && has_auto_reset(&head, &record)) {
+                return Ok(head);
+            }
+        }
     }
 
     /// Whether it has reset the disk.

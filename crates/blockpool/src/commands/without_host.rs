@@ -10,10 +10,10 @@ use blockpool_disk::{Command, Head, MarkChange, Tenure, Witness};
 impl Operator {
     /// Gives the head under which the command is done. None if that takes a host, or the head has changed meanwhile.
     pub(super) async fn without_host(&self, disk: &DiskRecord, command: &Command) -> Result<Option<Head>> {
-        use AttachmentChange::{Detach, HandoverFrom, HandoverTo, Retire};
+        use AttachmentChange::{Detach, HandoverFrom, HandoverTo, Retire, Save};
         let (change, marks, seen) = match *command {
             Command::ChangeAttachments {
-                change: it @ (Detach(_) | Retire(_) | HandoverFrom(_) | HandoverTo(_)),
+                change: it @ (Detach(_) | Retire(_) | Save { .. } | HandoverFrom(_) | HandoverTo(_)),
                 marks,
                 seen,
             } => (Some(it), marks, seen),

@@ -1,11 +1,13 @@
 //! What the hook needs of a VM's XML.
 
-use super::stamp::Stamp;
+use super::stamp::{Announcement, NAMESPACE, Stamp};
 use anyhow::{Context, Result, ensure};
 use blockpool_block::AttachmentName;
+use quick_xml::Reader;
+use quick_xml::events::Event;
 use roxmltree::{Document, Node};
 use std::fmt;
-use std::ops::{Deref, Range};
+use std::ops::Deref;
 use std::path::PathBuf;
 use std::str::FromStr;
 
@@ -17,8 +19,9 @@ pub struct Domain {
     pub uuid: Uuid,
     pub sources: Vec<Source>,
     pub stamp: Stamp,
-    /// Where the stamp is in the XML.
-    pub stamp_bytes: Option<Range<usize>>,
+    pub announcement: Option<Announcement>,
+    /// The XML before and after the place of the stamp.
+    around_stamp: [String; 2],
 }
 
 /// An NBD export at a Unix socket, which may be another server's.
@@ -46,20 +49,64 @@ pub enum Access {
 pub enum Layer {
     Raw,
     Qcow2,
-    /// A backing store, a CD, or a disk with `<readonly/>`.
+    /// The firmware's variables, as a qcow2.
+    Qcow2Variables,
+    /// The backing store of an overlay that outlives the VM's run.
+    Backing,
+    /// A CD, or a disk with `<readonly/>`.
     ReadOnly,
 }
 
 impl Domain {
     pub fn parse(xml: &str) -> Result<Domain> {
-        let document = Document::parse(xml).context("can't read the VM's XML")?;
+        let readable = without_others_metadata(xml).context("can't read the VM's XML")?;
+        let document = Document::parse(&readable).context("can't read the VM's XML")?;
         let root = document.root_element();
-        let uuid = child(root, "uuid").and_then(|uuid| uuid.text()).context("the VM's XML has no UUID")?.parse()?;
+        let uuid_element = child(root, "uuid").context("the VM's XML has no UUID")?;
+        let uuid = uuid_element.text().unwrap_or_default().parse()?;
         let parts = root.children().filter(|part| part.has_tag_name("devices") || part.has_tag_name("os"));
         let sources = parts.flat_map(|part| part.descendants()).filter_map(Source::of).collect();
-        let stamp = child(root, "metadata").and_then(|metadata| metadata.children().find(Stamp::is_element));
-        let stamp_bytes = stamp.map(|stamp| stamp.range());
-        Ok(Domain { uuid, sources, stamp: stamp.map(Stamp::of).transpose()?.unwrap_or_default(), stamp_bytes })
+        let metadata = child(root, "metadata");
+        let element = metadata.and_then(|metadata| metadata.children().find(Stamp::is_element));
+        let at_start_of = |node: Node| node.range().start..node.range().start;
+        let (place, [open, close]) = match (element, metadata.and_then(|it| it.first_child()), metadata) {
+            (Some(element), ..) => (element.range(), ["", ""]),
+            (_, Some(first), _) => (at_start_of(first), ["", ""]),
+            (.., empty) => (empty.map_or(at_start_of(uuid_element), |it| it.range()), ["<metadata>", "</metadata>"]),
+        };
+        let around_stamp = [[&xml[..place.start], open].concat(), [close, &xml[place.end..]].concat()];
+        let (stamp, announcement) = element.map(Stamp::parse).transpose()?.unwrap_or_default();
+        Ok(Domain { uuid, sources, stamp, announcement, around_stamp })
+    }
+
+    pub fn xml_with_stamp(&self, element: &str) -> String {
+        self.around_stamp.join(element)
+    }
+}
+
+/// Puts as many spaces in the place of other programs' metadata, where libvirt accepts prefixes that are not declared.
+fn without_others_metadata(xml: &str) -> Result<String> {
+    let (mut reader, mut readable, mut parents) = (Reader::from_str(xml), xml.to_owned(), Vec::new());
+    loop {
+        let start = reader.buffer_position() as usize;
+        let event = reader.read_event()?;
+        let is_others = parents == [false, true] && !xml[start..reader.buffer_position() as usize].contains(NAMESPACE);
+        match event {
+            Event::Eof => return Ok(readable),
+            Event::Start(tag) if is_others => _ = reader.read_to_end(tag.name())?,
+            Event::Empty(_) if is_others => {}
+            Event::Start(tag) => {
+                parents.push(tag.name().as_ref() == "metadata");
+                continue;
+            }
+            Event::End(_) => {
+                parents.pop();
+                continue;
+            }
+            _ => continue,
+        }
+        let end = reader.buffer_position() as usize;
+        readable.replace_range(start..end, &" ".repeat(end - start));
     }
 }
 
@@ -82,11 +129,19 @@ impl Source {
 }
 
 impl Layer {
+    pub fn is_written(self) -> bool {
+        !matches!(self, Layer::Backing | Layer::ReadOnly)
+    }
+
     fn of(holder: Node) -> Layer {
         let is_backing = holder.ancestors().any(|node| node.has_tag_name("backingStore"));
         let format = child(holder, "driver").and_then(|driver| driver.attribute("type")).or(holder.attribute("format"));
+        // libvirt makes that overlay at the VM's start, and deletes it at its end.
+        let is_transient = holder.parent_element().is_some_and(|disk| child(disk, "transient").is_some());
         match format {
+            _ if is_backing && !is_transient => Layer::Backing,
             _ if is_backing || child(holder, "readonly").is_some() => Layer::ReadOnly,
+            Some("qcow2") if holder.has_tag_name("nvram") => Layer::Qcow2Variables,
             Some("qcow2") => Layer::Qcow2,
             _ => Layer::Raw,
         }
@@ -144,8 +199,8 @@ mod tests {
         let expected = [
             ("vars", named("x"), Layer::Raw),
             ("007", named("1e3"), Layer::Qcow2),
-            ("base", named("x"), Layer::ReadOnly),
-            ("gold", Access::Plain, Layer::ReadOnly),
+            ("base", named("x"), Layer::Backing),
+            ("gold", Access::Plain, Layer::Backing),
             ("cd", Access::Plain, Layer::ReadOnly),
         ];
         let expected = expected.map(|(disk, access, layer)| Source {

@@ -1,43 +1,41 @@
 //! What each of libvirt's calls leads to.
 
-use super::arrival;
 use super::domain::{Access, Domain};
+use super::files::Files;
+use super::stamp::Way;
+use super::{announcing, arrival, departure, virsh, watch};
 use crate::manager::background::log;
-use crate::manager::ending::{end_all, resume_retries};
-use crate::manager::ledger::Step;
+use crate::manager::ending::resume_retries;
 use crate::manager::site::{Manager, Site};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use std::path::Path;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Call {
+enum Call<'a> {
     Migrate,
     Restore,
     Prepare,
     Started,
-    Release(Step),
+    Release { reason: &'a str },
     Reconnect,
 }
 
 /// Reads the VM's XML from standard input. Gives the XML that libvirt is to use in its place, if any.
-pub async fn hook(config: &Path, operation: &str, reason: &str) -> Result<Option<String>> {
+pub async fn hook(config: &Path, files: &Files, operation: &str, reason: &str) -> Result<Option<String>> {
     let xml = std::io::read_to_string(std::io::stdin()).context("can't read the VM's XML")?;
-    let call = match (operation, reason) {
-        ("migrate", _) => Call::Migrate,
-        ("restore", _) => Call::Restore,
-        ("prepare", _) => Call::Prepare,
-        ("started", _) => Call::Started,
-        // Only this says that the source has not run since it sent its memory (A6).
-        ("release", "migrated") => Call::Release(Step::Handover),
-        // A restore that has failed may be repeated. Before 10.5 libvirt gives no reason, also for a save.
-        ("release", "saved" | "failed" | "-") => Call::Release(Step::Detach),
-        ("release", _) => Call::Release(Step::Retire),
-        ("reconnect", _) => Call::Reconnect,
+    let call = match operation {
+        "migrate" => Call::Migrate,
+        "restore" => Call::Restore,
+        "prepare" => Call::Prepare,
+        "started" => Call::Started,
+        "release" => Call::Release { reason },
+        "reconnect" => Call::Reconnect,
         _ => return Ok(None),
     };
-    match answer(config, call, &xml).await {
-        // libvirt would kill the running VM.
-        Err(error) if call == Call::Reconnect => {
+    match answer(config, files, call, &xml).await {
+        // libvirt would kill the running VM, or delete the managed save. `restore` fails only for XML that can't be read,
+        // which `prepare` then refuses.
+        Err(error) if matches!(call, Call::Reconnect | Call::Restore) => {
             log(&format!("{error:#}"));
             Ok(None)
         }
@@ -47,31 +45,48 @@ pub async fn hook(config: &Path, operation: &str, reason: &str) -> Result<Option
 
 /// No trouble of blockpool's may fail a call for a VM that doesn't use it. That includes the VMs of a user's own
 /// libvirt, which runs the same hooks with no access to the ledger.
-async fn answer(config: &Path, call: Call, xml: &str) -> Result<Option<String>> {
+async fn answer(config: &Path, files: &Files, call: Call<'_>, xml: &str) -> Result<Option<String>> {
     let domain = Domain::parse(xml)?;
     let may_be_ours = domain.sources.iter().any(|source| source.access != Access::Plain);
     let site = match Site::load(config, Manager::Libvirt) {
         Ok(site) => site,
-        Err(error) if may_be_ours => return Err(error),
-        Err(_) => return Ok(None),
+        Err(_) if !may_be_ours => return Ok(None),
+        Err(error) if call == Call::Restore => {
+            log(&format!("{error:#}"));
+            return Ok(Some(announcing::announce(&domain, Way::Restore, [].iter())?.1));
+        }
+        Err(error) => return Err(error),
     };
     let wanted = site.wanted_by(&domain);
     let is_other_vm = wanted.as_ref().is_ok_and(Vec::is_empty);
+    let announce = |way| announcing::announce(&domain, way, site.named_sources(&domain).map(|source| &source.disk));
     match call {
         // It may have had a disk that was unplugged.
-        Call::Release(step) => match end_all(&site, &domain.uuid, step).await {
+        Call::Release { reason } => match departure::release(&site, &domain, reason).await {
             Err(error) if !is_other_vm => return Err(error),
             _ => {}
         },
         _ if is_other_vm => {}
-        Call::Migrate => return wanted.and_then(|_| arrival::announce_migration(&site, &domain, xml)),
-        Call::Restore => arrival::announce_restore(&site, &domain, &wanted?)?,
-        Call::Prepare => arrival::prepare(&site, &domain, &wanted?).await?,
-        // A restored guest runs only after this call.
-        Call::Started => site.ledger.drop_stand_ins(&domain.uuid)?,
+        Call::Migrate => {
+            wanted?;
+            ensure!(
+                virsh::gives_reasons(),
+                "libvirt before 10.5 doesn't tell its hooks that a VM has migrated, so the disks would never be handed \
+                 over; upgrade libvirt on both hosts, or stop the VM and start it here"
+            );
+            let (serial, xml) = announce(Way::Migration)?;
+            return site.ledger.announce(serial).map(|()| Some(xml));
+        }
+        Call::Restore => {
+            let (serial, xml) = announce(Way::Restore)?;
+            site.ledger.announce(serial).unwrap_or_else(|error| log(&format!("{error:#}")));
+            return Ok(Some(xml));
+        }
+        Call::Prepare => arrival::prepare(&site, &domain, &wanted?, files).await?,
+        Call::Started => arrival::started(&site, &domain, &wanted?, files).await?,
         Call::Reconnect => {
+            watch::start(&site, &domain.uuid, true)?;
             resume_retries(&site)?;
-            arrival::resume_watch(&site, &domain, &wanted?)?;
         }
     }
     Ok(None)

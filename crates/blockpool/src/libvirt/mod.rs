@@ -3,9 +3,14 @@
 //! libvirt runs the hook while it holds the VM's lock, so the hook must neither call libvirt about that VM nor wait for
 //! long. What needs either is left to two processes that outlive it: `watch` and `retry`.
 
+mod admission;
+mod announcing;
 mod arrival;
+mod boot;
+mod departure;
 mod disk_xml;
 mod domain;
+mod files;
 mod hook;
 mod notes;
 mod plug;
@@ -15,14 +20,20 @@ mod virsh;
 mod wanted;
 mod watch;
 
+use crate::commands::Parting;
 use crate::manager::background::logged;
 use crate::manager::ending;
-use crate::manager::site::Manager;
+use crate::manager::site::{Manager, Site};
 use anyhow::Result;
+use blockpool_block::Token;
+use blockpool_disk::MarkChange;
 use clap::Subcommand;
 use disk_xml::DiskXml;
 use domain::Uuid;
-use std::path::Path;
+use files::Files;
+use std::path::{Path, PathBuf};
+
+pub use boot::let_libvirt_start_in_time;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -52,17 +63,35 @@ pub enum Command {
         #[arg(long, value_parser = crate::commands::parse_size)]
         size: u64,
     },
+    /// Vouch for a save that the hook has not seen, so that it can be restored
+    ///
+    /// The refusal of the restore gives the arguments. If the VM has run since that save, restoring it corrupts the disk.
+    ConfirmSave {
+        /// The disk's name
+        disk: String,
+        /// The token that the VM had
+        token: Token,
+        /// Names the saved memory
+        memory: Token,
+    },
     /// Answer a call of libvirt's QEMU hook, with the VM's XML on standard input
     #[command(hide = true)]
-    Hook { vm: String, operation: String, phase: String, reason: String },
-    /// Note a VM's tokens in its metadata, and end a migration that can't finish
+    Hook {
+        vm: String,
+        operation: String,
+        phase: String,
+        reason: String,
+        /// Where etc/libvirt and run/libvirt are
+        #[arg(long, env = "BLOCKPOOL_LIBVIRT_ROOT", default_value = "/")]
+        root: PathBuf,
+    },
+    /// Keep a VM's tokens in its metadata, and end a migration that can't finish
     #[command(hide = true)]
     Watch {
         vm: Uuid,
+        number: u64,
         #[arg(long)]
         incoming: bool,
-        #[arg(long = "overlay")]
-        overlays: Vec<String>,
     },
     /// Repeat the handovers and detaches that have failed, until they succeed
     #[command(hide = true)]
@@ -74,10 +103,17 @@ impl Command {
     pub async fn run(self, config: &Path) -> Result<Option<String>> {
         match self {
             Command::Xml(disk) => return disk_xml::xml(config, &disk).await.map(Some),
-            Command::Hook { operation, reason, .. } => return hook::hook(config, &operation, &reason).await,
+            Command::Hook { vm, operation, reason, root, .. } => {
+                return hook::hook(config, &Files::of(&root, &vm), &operation, &reason).await;
+            }
+            Command::ConfirmSave { disk, token, memory } => {
+                let marks = MarkChange { saved: Some(true), ..MarkChange::NONE };
+                let saved = Parting { last_writer: Some(memory), marks, ..Parting::default() };
+                Site::load(config, Manager::Libvirt)?.operator().await?.part(&disk, token, saved).await?
+            }
             Command::Plug { vm, disk, persistent } => plug::plug(config, &vm, &disk, persistent).await?,
             Command::Resize { vm, disk, size } => resize::resize(config, &vm, &disk, size).await?,
-            Command::Watch { vm, incoming, overlays } => logged(watch::watch(config, &vm, incoming, &overlays).await)?,
+            Command::Watch { vm, number, incoming } => logged(watch::watch(config, &vm, number, incoming).await)?,
             Command::Retry => logged(ending::retry(config, Manager::Libvirt).await)?,
         }
         Ok(None)

@@ -2,64 +2,73 @@
 //!
 //! | Path | Holds |
 //! |---|---|
-//! | `announced/UUID` | That the next `prepare` may be that of a migration or a restore |
-//! | `stand-ins/UUID` | The tokens of restores that have failed |
+//! | `announced/SERIAL` | That this host has made the announcement, and no `prepare` has used its tokens |
+//! | `unstarted/UUID` | How to give the disks back, from before their attach until the guest runs |
+//! | `watcher/UUID` | The number of the one process that is to watch the VM |
+//! | `stand-ins/UUID` | The tokens of restores that failed under a release before 0.3.0 |
 
 use super::domain::Uuid;
-use super::stamp::Stamp;
+use crate::commands::Parting;
 use crate::manager::ledger::{Ledger, get, put, remove};
 use anyhow::Result;
 use blockpool_block::Token;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-/// `prepare` is called alike for a start, a migration and a restore. An earlier call tells them apart.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Announcement {
-    /// `at` is the machine's uptime.
-    Migration {
-        source: Stamp,
-        at: Duration,
-    },
-    Restore,
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Unstarted {
+    /// Its guest runs only after `started`. One that boots may run before that call.
+    pub is_restore: bool,
+    pub partings: BTreeMap<Token, Parting>,
 }
 
-/// A restore replaces the saved token before QEMU starts. If the guest then never runs, the disk is still as it was
-/// saved, and the next try resumes after this token.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct StandIn {
-    pub saved: Token,
-    pub token: Token,
+#[derive(Deserialize)]
+struct StandIn {
+    saved: Token,
+    token: Token,
 }
-
-/// By the names of the disks.
-pub type StandIns = BTreeMap<String, StandIn>;
 
 impl Ledger {
-    pub fn announce(&self, vm: &Uuid, announcement: &Announcement) -> Result<()> {
-        put(&self.path("announced", vm), announcement)
+    pub fn announce(&self, serial: u64) -> Result<()> {
+        put(&self.path("announced", serial), &())
     }
 
-    pub fn take_announcement(&self, vm: &Uuid) -> Result<Option<Announcement>> {
-        let path = self.path("announced", vm);
-        let announcement = get(&path)?;
-        remove(&path).map(|()| announcement)
+    /// True at most once, so that a copy of the XML revives no token.
+    pub fn take_announcement(&self, serial: u64) -> Result<bool> {
+        let path = self.path("announced", serial);
+        let is_there = get::<()>(&path)?.is_some();
+        remove(&path).map(|()| is_there)
     }
 
-    pub fn stand_ins(&self, vm: &Uuid) -> Result<StandIns> {
-        get(&self.path("stand-ins", vm)).map(Option::unwrap_or_default)
+    pub fn unstarted(&self, vm: &Uuid) -> Result<Unstarted> {
+        get(&self.path("unstarted", vm)).map(Option::unwrap_or_default)
     }
 
-    pub fn keep_stand_ins(&self, vm: &Uuid, stand_ins: &StandIns) -> Result<()> {
-        put(&self.path("stand-ins", vm), stand_ins)
+    pub fn note_unstarted(&self, vm: &Uuid, unstarted: &Unstarted) -> Result<()> {
+        put(&self.path("unstarted", vm), unstarted)
     }
 
-    pub fn drop_stand_ins(&self, vm: &Uuid) -> Result<()> {
-        remove(&self.path("stand-ins", vm))
+    pub fn drop_unstarted(&self, vm: &Uuid) -> Result<()> {
+        remove(&self.path("unstarted", vm))
     }
 
-    pub fn stamp(&self, vm: &Uuid) -> Result<Stamp> {
-        Ok(Stamp(self.held(vm)?.into_iter().map(|held| (held.disk, held.token)).collect()))
+    pub fn watcher(&self, vm: &Uuid) -> Result<Option<u64>> {
+        get(&self.path("watcher", vm))
+    }
+
+    pub fn set_watcher(&self, vm: &Uuid, number: Option<u64>) -> Result<()> {
+        let path = self.path("watcher", vm);
+        number.map_or_else(|| remove(&path), |number| put(&path, &number))
+    }
+
+    /// The last writer that stands for this saved memory.
+    pub fn stand_in(&self, vm: &Uuid, disk: &str, memory: Token) -> Result<Token> {
+        let stand_ins: BTreeMap<String, StandIn> = get(&self.path("stand-ins", vm))?.unwrap_or_default();
+        Ok(stand_ins.get(disk).filter(|it| it.saved == memory).map_or(memory, |it| it.token))
+    }
+
+    /// By the names of the disks.
+    pub fn tokens(&self, vm: &Uuid) -> Result<BTreeMap<String, Token>> {
+        Ok(self.held(vm)?.into_iter().map(|held| (held.disk, held.token)).collect())
     }
 }

@@ -1,12 +1,17 @@
 //! Hot-plug, for which libvirt calls no hook.
 
+use super::arrival::Newcomer;
 use super::disk_xml::DiskXml;
-use super::virsh;
+use super::domain::{Domain, Layer};
+use super::wanted::Wanted;
+use super::{virsh, watch};
 use crate::commands::AttachMode;
-use crate::manager::ending::end;
+use crate::manager::ending::{end, end_each};
 use crate::manager::ledger::{Held, Step};
 use crate::manager::site::{Manager, Site};
 use anyhow::{Context, Result, ensure};
+use blockpool_block::Token;
+use std::cell::RefCell;
 use std::path::Path;
 
 /// From then on the hook treats the disk like the VM's others.
@@ -18,17 +23,40 @@ pub async fn plug(config: &Path, vm: &str, request: &DiskXml, is_persistent: boo
     );
     let (operator, disk) = (site.operator().await?, &request.disk);
     let xml = request.element(&site, &operator, &name).await?;
-    let held = Held { disk: disk.clone(), token: site.attach(&operator, disk, &name, AttachMode::Start).await? };
-    // The VM has had this disk before, if it has been unplugged.
+    let domain = Domain::parse(&virsh::live_xml(&uuid)?)?;
+    ensure!(site.named_sources(&domain).all(|it| it.disk != *disk), "{vm} has disk {disk} already");
+
+    // The VM has had this disk before, if it has been unplugged. It then gets back what it has written.
     let earlier = Vec::from_iter(site.ledger.held(&uuid)?.into_iter().filter(|earlier| earlier.disk == *disk));
-    site.ledger.hold(&uuid, &held)?;
-    end(&site, &uuid, earlier, Step::Detach).await?;
-    if let Err(error) = virsh::attach_device(&uuid, &xml, is_persistent) {
-        end(&site, &uuid, vec![held], Step::Detach).await?;
-        return Err(error.into());
+    end(&site, &uuid, earlier.clone(), Step::Detach).await?;
+    let head = operator.head_of(disk).await?;
+    let is_its_own = earlier.iter().any(|earlier| head.attachments.last_writer == Some(earlier.token));
+
+    let undo = RefCell::new(Vec::new());
+    let note_undo = |token, parting| {
+        undo.borrow_mut().push((Step::Part(parting), Held { disk: disk.clone(), token }));
+        Ok(())
+    };
+    let newcomer = Newcomer { site: &site, operator: &operator, vm: &uuid, note_undo: &note_undo };
+    let wanted = Wanted { disk: disk.clone(), name, layer: Layer::Raw };
+    let plugged = async {
+        if is_its_own {
+            newcomer.attach(&wanted, Token(rand::random()), AttachMode::Start, &head).await?;
+        } else {
+            newcomer.attach_afresh(&wanted).await?;
+        }
+        operator.plug(&site.host, &format!("{disk}@{}", wanted.name)).await?;
+        anyhow::Ok(virsh::attach_device(&uuid, &xml, is_persistent)?)
+    };
+    if let Err(error) = plugged.await {
+        // A libvirt that has died meanwhile may have given it to the guest.
+        let after = virsh::live_xml(&uuid).ok().and_then(|xml| Domain::parse(&xml).ok());
+        let is_refused = after.is_some_and(|domain| site.named_sources(&domain).all(|it| it.disk != *disk));
+        let steps = undo.take().into_iter().map(|(step, held)| (if is_refused { step } else { Step::Detach }, held));
+        end_each(&site, &uuid, steps.collect()).await?;
+        return Err(error);
     }
-    let stamped = virsh::set_stamp(&uuid, &site.ledger.stamp(&uuid)?.to_xml()?);
-    stamped.with_context(|| {
+    watch::start(&site, &uuid, false).and_then(|()| watch::restamp(&site, &uuid)).with_context(|| {
         format!("{vm} has disk {disk}, but if it is saved before its next start, it can't be restored")
     })
 }

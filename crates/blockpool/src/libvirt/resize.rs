@@ -2,7 +2,7 @@
 //!
 //! QEMU learns an export's size only in a handshake, and makes a new one only for a request (journal/growing-disks.md).
 
-use super::domain::{Access, Domain, Layer};
+use super::domain::{Domain, Layer};
 use super::virsh;
 use crate::manager::site::{Manager, Site};
 use anyhow::{Context, Result, ensure};
@@ -15,8 +15,7 @@ pub async fn resize(config: &Path, vm: &str, disk: &str, size_bytes: u64) -> Res
         "{vm} is not running on this host; run this on its host, or use `blockpool disk resize`"
     );
     let domain = Domain::parse(&virsh::live_xml(&uuid)?)?;
-    let source =
-        domain.sources.iter().find(|it| it.disk == disk && it.access != Access::Plain && site.listens_at(&it.socket));
+    let source = site.named_sources(&domain).find(|it| it.disk == disk);
     let (source, target) = source
         .and_then(|source| Some((source, source.target.as_ref()?)))
         .with_context(|| format!("{vm} has no disk {disk:?}; see `virsh domblklist`"))?;

@@ -1,48 +1,113 @@
-//! A running VM's tokens, as an element of its `<metadata>`.
+//! blockpool's element of a running VM's `<metadata>`.
 //!
 //! libvirt copies that into a save file and sends it along with a migration, so the memory itself says which tokens it
-//! belongs to, on any host. A stamp that is late or left over can only cause a refusal, since no token is used twice.
+//! belongs to, on any host.
+//!
+//! ```xml
+//! <attachments serial="…">
+//!   <disk name="vm1" token="…"/>
+//!   <restore serial="…"><disk name="vm1" token="…"/></restore>  <!-- or <migration>, until the VM runs -->
+//! </attachments>
+//! ```
 
 use anyhow::{Context, Result, anyhow};
 use blockpool_block::Token;
 use quick_xml::Writer;
 use roxmltree::Node;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::io;
 
 pub const NAMESPACE: &str = "urn:blockpool:libvirt:1";
 const ELEMENT: &str = "attachments";
 
-/// By the names of the disks.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp(pub BTreeMap<String, Token>);
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stamp {
+    /// Tells copies of the memory apart that have the same tokens. Releases before 0.3.0 wrote none.
+    pub serial: Option<u64>,
+    /// By the names of the disks.
+    pub tokens: BTreeMap<String, Token>,
+}
+
+/// `prepare` is called alike for a start, a migration and a restore. The call before it may change the XML, and says
+/// there that the VM brings its memory along.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Announcement {
+    pub way: Way,
+    /// The stamp that the memory came with.
+    pub from: Stamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    Migration,
+    Restore,
+}
+
+impl Way {
+    fn tag(self) -> &'static str {
+        match self {
+            Way::Migration => "migration",
+            Way::Restore => "restore",
+        }
+    }
+}
 
 impl Stamp {
+    pub fn new(tokens: BTreeMap<String, Token>) -> Stamp {
+        Stamp { serial: Some(rand::random()), tokens }
+    }
+
     pub fn is_element(node: &Node) -> bool {
         node.has_tag_name((NAMESPACE, ELEMENT))
     }
 
-    pub fn of(element: Node) -> Result<Stamp> {
+    pub fn parse(element: Node) -> Result<(Stamp, Option<Announcement>)> {
+        let announced = |way: Way| Some((way, element.children().find(|it| it.has_tag_name(way.tag()))?));
+        let announcement = [Way::Migration, Way::Restore].into_iter().find_map(announced);
+        let announcement = announcement.map(|(way, node)| Stamp::of(node).map(|from| Announcement { way, from }));
+        Ok((Stamp::of(element)?, announcement.transpose()?))
+    }
+
+    fn of(element: Node) -> Result<Stamp> {
+        const DAMAGED: &str = "blockpool's element in the VM's metadata is damaged";
         let entry = |node: Node| {
             let (disk, token) = node.attribute("name").zip(node.attribute("token")).context("a disk has no token")?;
             anyhow::Ok((disk.to_owned(), token.parse().map_err(|why| anyhow!("{why}"))?))
         };
-        let entries = element.children().filter(Node::is_element).map(entry).collect::<Result<_>>();
-        entries.map(Stamp).context("blockpool's element in the VM's metadata is damaged")
+        let disks = element.children().filter(|it| it.has_tag_name("disk"));
+        Ok(Stamp {
+            serial: element.attribute("serial").map(str::parse).transpose().context(DAMAGED)?,
+            tokens: disks.map(entry).collect::<Result<_>>().context(DAMAGED)?,
+        })
     }
 
     pub fn token(&self, disk: &str) -> Option<Token> {
-        self.0.get(disk).copied()
+        self.tokens.get(disk).copied()
+    }
+
+    /// What a save under this stamp leaves as the disk's last writer.
+    pub fn memory(&self, disk: &str) -> Option<Token> {
+        Some(Token(self.token(disk)?.0 ^ self.serial.unwrap_or(0)))
     }
 
     /// Without the namespace, which libvirt adds.
     pub fn to_xml(&self) -> Result<String> {
-        let mut writer = Writer::new(Vec::new());
-        writer.create_element(ELEMENT).write_inner_content(|writer| {
-            self.0.iter().try_for_each(|(disk, token)| {
+        self.element(ELEMENT, None, "")
+    }
+
+    pub fn to_xml_with(&self, Announcement { way, from }: &Announcement) -> Result<String> {
+        self.element(ELEMENT, Some(NAMESPACE), &from.element(way.tag(), None, "")?)
+    }
+
+    fn element(&self, tag: &str, namespace: Option<&str>, more_xml: &str) -> Result<String> {
+        let (mut writer, serial) = (Writer::new(Vec::new()), self.serial.map(|serial| serial.to_string()));
+        let attributes = [namespace.map(|it| ("xmlns", it)), serial.as_deref().map(|it| ("serial", it))];
+        writer.create_element(tag).with_attributes(attributes.into_iter().flatten()).write_inner_content(|writer| {
+            for (disk, token) in &self.tokens {
                 let attributes = [("name", &**disk), ("token", &token.to_string())];
-                writer.create_element("disk").with_attributes(attributes).write_empty().map(drop)
-            })
+                writer.create_element("disk").with_attributes(attributes).write_empty()?;
+            }
+            io::Write::write_all(writer.get_mut(), more_xml.as_bytes())
         })?;
         Ok(String::from_utf8(writer.into_inner())?)
     }

@@ -5,6 +5,8 @@ use super::stamp::NAMESPACE;
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
+use tokio::io::{AsyncBufReadExt, BufReader, Lines};
+use tokio::process::{Child, ChildStdout};
 
 #[derive(Debug, thiserror::Error)]
 pub enum VirshError {
@@ -71,9 +73,50 @@ pub fn gives_reasons() -> bool {
     version().is_none_or(|version| version >= (10, 5))
 }
 
-fn run(words: &[&str], input: &str) -> Result<String, VirshError> {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Event {
+    /// Each copy of the memory ends with the guest paused.
+    MemoryMayBeCopied,
+    XmlMayHaveChanged,
+}
+
+pub struct Events {
+    _virsh: Child,
+    lines: Lines<BufReader<ChildStdout>>,
+}
+
+impl Events {
+    pub fn of(vm: &Uuid) -> Result<Events, VirshError> {
+        let mut command = tokio::process::Command::from(virsh(&["event", "--all", "--loop", "--domain", vm]));
+        let mut virsh = command.stdin(Stdio::null()).stdout(Stdio::piped()).kill_on_drop(true).spawn()?;
+        let lines = BufReader::new(virsh.stdout.take().expect("it is piped")).lines();
+        Ok(Events { _virsh: virsh, lines })
+    }
+
+    pub async fn next(&mut self) -> Result<Event, VirshError> {
+        // As in "event 'lifecycle' for domain 'vm': Suspended Paused".
+        while let Ok(Some(line)) = self.lines.next_line().await {
+            match line.split('\'').nth(1) {
+                // A call about a VM that is leaving would hold one of the threads that libvirt needs to end it.
+                Some("lifecycle")
+                    if ["Suspended Migrated", "Suspended Post-copy"].iter().any(|it| line.ends_with(it)) => {}
+                Some("lifecycle" | "job-completed") => return Ok(Event::MemoryMayBeCopied),
+                Some("metadata-change" | "device-added" | "block-job-2") => return Ok(Event::XmlMayHaveChanged),
+                _ => {}
+            }
+        }
+        Err(VirshError::Failed("it tells no more events".into()))
+    }
+}
+
+fn virsh(words: &[&str]) -> Command {
     let mut command = Command::new("virsh");
     command.args(["--connect", "qemu:///system"]).args(words).env("LC_ALL", "C");
+    command
+}
+
+fn run(words: &[&str], input: &str) -> Result<String, VirshError> {
+    let mut command = virsh(words);
     // Ctrl-C must not end it between two steps.
     command.process_group(0);
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;

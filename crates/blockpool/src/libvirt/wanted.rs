@@ -18,7 +18,7 @@ impl Site {
         let mut wanted: Vec<Wanted> = Vec::new();
         for Source { disk, access, layer, .. } in domain.sources.iter().filter(|it| self.listens_at(&it.socket)) {
             match access {
-                Access::Plain if *layer == Layer::ReadOnly => {}
+                Access::Plain if !layer.is_written() => {}
                 Access::Plain => bail!(
                     "the export {disk} is read-only; replace its <disk> with what `blockpool libvirt xml {disk}` prints, \
                      or add <readonly/>"
@@ -30,6 +30,11 @@ impl Site {
             }
         }
         Ok(wanted)
+    }
+
+    /// Those of the form `DISK@NAME` at this host's socket.
+    pub fn named_sources<'a>(&self, domain: &'a Domain) -> impl Iterator<Item = &'a Source> {
+        domain.sources.iter().filter(|it| it.access != Access::Plain && self.listens_at(&it.socket))
     }
 
     /// Also by another path, such as one through /var/run, and while the daemon is stopped.

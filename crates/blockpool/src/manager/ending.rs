@@ -1,6 +1,6 @@
 //! Handovers and detaches. They name a token, so they may be late or repeated (A6), and are tried until they succeed.
 
-use super::background::{log, spawn};
+use super::background::{log, logged, spawn};
 use super::ledger::{Held, Step};
 use super::site::{Manager, Site};
 use crate::commands::{Handover, Operator};
@@ -22,18 +22,45 @@ pub async fn end_all(site: &Site, vm: &str, step: Step) -> Result<()> {
     end(site, vm, site.ledger.held(vm)?, step).await
 }
 
-/// What doesn't succeed at once is left to [`retry`].
 pub async fn end(site: &Site, vm: &str, tokens: Vec<Held>, step: Step) -> Result<()> {
-    if tokens.is_empty() {
-        return Ok(());
-    }
-    tokens.iter().try_for_each(|held| site.ledger.end(vm, held.token, step))?;
-    let owed = Vec::from_iter(tokens.into_iter().map(|held| (step, held)));
-    if let Err(error) = attempt(site, &owed, IN_THE_HOOK).await {
+    end_each(site, vm, tokens.into_iter().map(|held| (step, held)).collect()).await
+}
+
+pub async fn end_each(site: &Site, vm: &str, steps: Vec<(Step, Held)>) -> Result<()> {
+    let owed = steps.into_iter().map(|(step, held)| site.ledger.end(vm, held, step)).collect::<Result<Vec<_>>>()?;
+    take_or_leave(site, &owed).await
+}
+
+/// Takes the steps that are owed to these disks.
+pub async fn settle(site: &Site, is_meant: impl Fn(&str) -> bool) -> Result<()> {
+    let mut owed = site.ledger.owed()?;
+    owed.retain(|(_, held)| is_meant(&held.disk));
+    take_or_leave(site, &owed).await
+}
+
+/// What doesn't succeed at once is left to [`retry`].
+async fn take_or_leave(site: &Site, owed: &[(Step, Held)]) -> Result<()> {
+    if !owed.is_empty()
+        && let Err(error) = attempt(site, owed, IN_THE_HOOK).await
+    {
         log(&format!("{error:#}; it is tried again until it succeeds"));
+        if let Err(error) =
+            site.ledger.owed()?.iter().filter(|it| owed.contains(it)).try_for_each(|it| site.ledger.keep(it))
+        {
+            log(&format!("{error:#}; a reboot of this host would forget that step"));
+        }
         spawn(site, "retry", [])?;
     }
     Ok(())
+}
+
+/// For a host that has just booted, where no manager need ever call.
+pub fn resume_all_retries(config: &Path) {
+    for manager in [Manager::Libvirt, Manager::Proxmox] {
+        if let Ok(site) = Site::load(config, manager) {
+            _ = logged(resume_retries(&site));
+        }
+    }
 }
 
 /// In case the process that retries has been killed.
@@ -76,6 +103,7 @@ async fn within(limit: Duration, work: impl Future<Output = Result<()>>) -> Resu
 async fn take(operator: &Operator, step: Step, Held { disk, token }: &Held) -> Result<()> {
     let taken = match step {
         Step::Detach => operator.detach(disk, *token).await,
+        Step::Part(parting) => operator.part(disk, *token, parting).await,
         Step::Retire => operator.end_after_shutdown(disk, *token).await,
         Step::Leave => {
             operator.handover(disk, Handover::From(*token)).and_then(|()| operator.detach(disk, *token)).await

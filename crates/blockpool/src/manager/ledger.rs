@@ -3,32 +3,42 @@
 //! | Path | Holds |
 //! |---|---|
 //! | `running/VM/TOKEN` | The name of that attachment's disk |
-//! | `detach/TOKEN`, `retire/TOKEN`, `handover/TOKEN`, `leave/TOKEN` | The same file once the VM has ended, until that step has succeeded |
+//! | `owed/TOKEN` | That, and the step that is owed once the VM has ended, until it has succeeded |
+//! | `detach/TOKEN`, `retire/TOKEN`, `handover/TOKEN`, `leave/TOKEN` | The disk's name, for a step that a release before 0.3.0 owes |
 //!
-//! Each change is one rename or removal, so a process that is killed leaves no half of one.
+//! A step that has failed once must outlive a reboot. If the ledger is under /run, it has a second `owed` at the same
+//! path under /var/lib.
+//!
+//! Each file appears by a rename, so a process that is killed leaves no half of one.
 
+use crate::commands::Parting;
 use anyhow::{Context, Result};
 use blockpool_block::Token;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-pub struct Ledger(PathBuf);
+pub struct Ledger {
+    folder: PathBuf,
+    lasting: PathBuf,
+}
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Held {
     pub disk: String,
     pub token: Token,
 }
 
 /// What is owed for a token whose VM has ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
     Detach,
-    /// A snapshot of the memory has the same stamp as a save, so a VM that was not saved must spoil that stamp.
-    /// This also resets a disk that has auto-reset.
+    /// A detach that tells the head how the VM has left the disk.
+    Part(Parting),
+    /// For a VM that has shut down: no saved memory can be resumed, and a disk that has auto-reset is reset.
     Retire,
     Handover,
     /// A handover if the token is current, and a detach if it is incoming: the VM is another host's.
@@ -38,7 +48,7 @@ pub enum Step {
 impl Step {
     pub fn word(self) -> &'static str {
         match self {
-            Step::Detach => "detach",
+            Step::Detach | Step::Part(_) => "detach",
             Step::Retire => "retire",
             Step::Handover => "handover",
             Step::Leave => "leave",
@@ -48,7 +58,10 @@ impl Step {
 
 impl Ledger {
     pub fn beside(socket: &Path, ending: &str) -> Ledger {
-        Ledger(socket.with_added_extension(ending))
+        let folder = socket.with_added_extension(ending);
+        let under_run = ["/run", "/var/run"].iter().find_map(|run| folder.strip_prefix(run).ok());
+        let lasting = under_run.map_or(folder.clone(), |rest| Path::new("/var/lib").join(rest)).join("owed");
+        Ledger { folder, lasting }
     }
 
     pub fn hold(&self, vm: &str, held: &Held) -> Result<()> {
@@ -56,46 +69,66 @@ impl Ledger {
     }
 
     pub fn held(&self, vm: &str) -> Result<Vec<Held>> {
-        list(&self.path("running", vm))
+        Ok(list(&self.path("running", vm))?.into_iter().map(|(token, disk)| Held { disk, token }).collect())
     }
 
-    /// From now on that step is owed for the token, unless the VM had already given it up.
-    pub fn end(&self, vm: &str, token: Token, step: Step) -> Result<()> {
-        let (running, owed) = (self.path("running", vm), self.path(step.word(), token));
-        make_folder_of(&owed)?;
-        unless_missing(&owed, fs::rename(running.join(token.to_string()), &owed))?;
+    /// From now on that step is owed for the token, unless another is already. Gives the one that is.
+    pub fn end(&self, vm: &str, held: Held, step: Step) -> Result<(Step, Held)> {
+        let (running, path) = (self.path("running", vm), self.path("owed", held.token));
+        let owed: (Step, Held) = get(&path)?.unwrap_or((step, held));
+        put(&path, &owed)?;
+        remove(&running.join(owed.1.token.to_string()))?;
         // That succeeds with the VM's last token.
         _ = fs::remove_dir(running);
-        Ok(())
-    }
-
-    pub fn owed(&self) -> Result<Vec<(Step, Held)>> {
-        let mut owed = Vec::new();
-        for step in [Step::Handover, Step::Leave, Step::Retire, Step::Detach] {
-            owed.extend(list(&self.0.join(step.word()))?.into_iter().map(|held| (step, held)));
-        }
         Ok(owed)
     }
 
+    /// Puts an owed step on the host's disk.
+    pub fn keep(&self, owed: &(Step, Held)) -> Result<()> {
+        let path = self.lasting.join(owed.1.token.to_string());
+        write(&path, owed, File::sync_all)?;
+        File::open(&self.lasting).and_then(|folder| folder.sync_all()).with_context(|| trouble(&path))
+    }
+
+    pub fn owed(&self) -> Result<Vec<(Step, Held)>> {
+        let mut owed: BTreeMap<Token, (Step, Held)> = list(&self.lasting)?;
+        owed.extend(list(&self.folder.join("owed"))?);
+        for step in [Step::Handover, Step::Leave, Step::Retire, Step::Detach] {
+            let disks = list(&self.folder.join(step.word()))?;
+            owed.extend(disks.into_iter().map(|(token, disk)| (token, (step, Held { disk, token }))));
+        }
+        Ok(owed.into_values().collect())
+    }
+
     pub fn settle(&self, step: Step, token: Token) -> Result<()> {
-        remove(&self.path(step.word(), token))
+        let paths = [self.lasting.join(token.to_string()), self.path("owed", token), self.path(step.word(), token)];
+        // A read-only file system refuses to remove even what isn't there.
+        paths.iter().filter(|path| path.exists()).try_for_each(|path| remove(path))
     }
 
     /// Waits until no other process retries the owed steps.
     pub fn lock_for_retries(&self) -> Result<File> {
-        let lock = File::open(&self.0).and_then(|folder| folder.lock().map(|()| folder));
-        lock.with_context(|| trouble(&self.0))
+        let lock = fs::create_dir_all(&self.folder)
+            .and_then(|()| File::open(&self.folder))
+            .and_then(|folder| folder.lock().map(|()| folder));
+        lock.with_context(|| trouble(&self.folder))
     }
 
     pub fn path(&self, folder: &str, name: impl ToString) -> PathBuf {
-        self.0.join(folder).join(name.to_string())
+        self.folder.join(folder).join(name.to_string())
     }
 }
 
 pub fn put(path: &Path, value: &impl Serialize) -> Result<()> {
+    write(path, value, |_| Ok(()))
+}
+
+fn write(path: &Path, value: &impl Serialize, finish: impl Fn(&File) -> io::Result<()>) -> Result<()> {
     make_folder_of(path)?;
-    let partial = path.with_added_extension("partial");
-    fs::write(&partial, serde_json::to_vec(value)?)
+    let (partial, bytes) =
+        (path.with_added_extension(format!("partial-{}", std::process::id())), serde_json::to_vec(value)?);
+    File::create(&partial)
+        .and_then(|mut file| file.write_all(&bytes).and_then(|()| finish(&file)))
         .and_then(|()| fs::rename(partial, path))
         .with_context(|| trouble(path))
 }
@@ -109,12 +142,12 @@ pub fn remove(path: &Path) -> Result<()> {
     unless_missing(path, fs::remove_file(path)).map(drop)
 }
 
-fn list(folder: &Path) -> Result<Vec<Held>> {
-    let mut found = Vec::new();
+fn list<T: DeserializeOwned>(folder: &Path) -> Result<BTreeMap<Token, T>> {
+    let mut found = BTreeMap::new();
     for entry in unless_missing(folder, fs::read_dir(folder))?.into_iter().flatten() {
         let entry = entry.with_context(|| trouble(folder))?;
         if let Ok(token) = entry.file_name().to_string_lossy().parse() {
-            found.extend(get(&entry.path())?.map(|disk| Held { disk, token }));
+            found.extend(get(&entry.path())?.map(|it| (token, it)));
         }
     }
     Ok(found)
@@ -133,4 +166,23 @@ pub fn unless_missing<T>(path: &Path, result: io::Result<T>) -> Result<Option<T>
 
 fn trouble(path: &Path) -> String {
     format!("can't use {}", path.display())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_that_is_kept_outlives_run() {
+        let packaged = Ledger::beside(Path::new("/run/blockpool/nbd.sock"), "libvirt");
+        assert_eq!(packaged.lasting, Path::new("/var/lib/blockpool/nbd.sock.libvirt/owed"));
+        let root = tempfile::tempdir().unwrap();
+        let ledger = Ledger { folder: root.path().join("run"), lasting: root.path().join("lib") };
+        let owed = ledger.end("vm", Held { disk: "disk".into(), token: Token(7) }, Step::Handover).unwrap();
+        ledger.keep(&owed).unwrap();
+        fs::remove_dir_all(&ledger.folder).unwrap();
+        assert_eq!(ledger.owed().unwrap(), [owed]);
+        ledger.settle(Step::Handover, Token(7)).unwrap();
+        assert_eq!(ledger.owed().unwrap(), []);
+    }
 }

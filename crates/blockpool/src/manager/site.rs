@@ -1,9 +1,8 @@
 //! This host, as its configuration describes it.
 
 use super::ledger::Ledger;
-use crate::commands::{AttachMode, AttachOptions, Operator};
+use crate::commands::{AttachOptions, Operator};
 use anyhow::{Context, Result};
-use blockpool_block::Token;
 use blockpool_config::Config;
 use std::path::{Path, PathBuf};
 
@@ -12,8 +11,8 @@ pub struct Site {
     pub config_path: PathBuf,
     pub socket: PathBuf,
     pub ledger: Ledger,
+    pub host: String,
     config: Config,
-    host: String,
 }
 
 #[derive(Clone, Copy)]
@@ -43,11 +42,6 @@ impl Site {
 
     pub async fn operator(&self) -> Result<Operator> {
         Operator::connect(&self.config).await
-    }
-
-    pub async fn attach(&self, operator: &Operator, disk: &str, name: &str, mode: AttachMode) -> Result<Token> {
-        let options = AttachOptions { name: Some(name.to_owned()), mode, ..self.attach_options() };
-        Ok(operator.attach(disk, options).await?.token)
     }
 
     pub fn attach_options(&self) -> AttachOptions {

@@ -102,8 +102,8 @@ async fn create(disk: &Disk, description: Description) -> Result<Head> {
 
 /// A change that leaves the writer as it is goes to a living owner, whose own takeover doesn't disturb the guest.
 async fn change_attachments(disk: &Disk, change: AttachmentChange, marks: MarkChange, seen: u32) -> Result<Head> {
-    if let AttachmentChange::AttachIncoming { .. } | AttachmentChange::Detach(_) | AttachmentChange::Retire(_) = change
-    {
+    use AttachmentChange::{AttachIncoming, Detach, Retire, Save};
+    if let AttachIncoming { .. } | Detach(_) | Retire(_) | Save { .. } = change {
         let head = look(disk).await?;
         if let Some(owner) = head.owner().filter(|owner| *owner != disk.io.me)
             && let question = (Question::ChangeAttachments { change, marks, seen })

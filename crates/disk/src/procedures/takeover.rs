@@ -162,7 +162,7 @@ fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandErro
 
 /// A token that the head lacks may have been added and removed since the command read it, and must not come back.
 fn attachments_after(head: &Head, mut change: AttachmentChange, mut seen: u32) -> Result<Attachments, CommandError> {
-    use AttachmentChange::{Attach, AttachIncoming, HandoverFrom, Resume};
+    use AttachmentChange::HandoverFrom;
     if planted!(LateAttachRevives) {
         seen = head.attachments_since;
     }
@@ -171,7 +171,7 @@ fn attachments_after(head: &Head, mut change: AttachmentChange, mut seen: u32) -
     {
         change = HandoverFrom(current.token);
     }
-    if let Attach(attachment) | Resume { attachment, .. } | AttachIncoming { attachment, .. } = change
+    if let Some(attachment) = change.addition()
         && head.attachments.standing(attachment.token) == Standing::Revoked
         && seen != head.attachments_since
     {

@@ -1,15 +1,23 @@
 //! The packaged hook, called as libvirt calls it, on a real cluster. `make check-libvirt` has the real libvirt.
 
+mod migrations;
+mod resets;
+mod saves;
+
 use crate::harness::{Cluster, MIB, Run, nbd, program, repository, tool, wait_until};
 use blockpool_lab::cluster::Node;
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixDatagram;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 const UUID: &str = "0f5a1c52-7d3e-4b8a-9c41-6e2d8b7f3a90";
 /// Looks like an option, and needs quoting everywhere.
 const VM: &str = "--it's <007>";
+const LAUNCH: [&str; 3] = ["prepare", "start", "started"];
 const EPERM: u32 = 1;
 const CHANGED: &str = "has been in use since this memory was saved";
 
@@ -22,6 +30,9 @@ case $3 in
     domuuid) cat uuid ;;
     domstate) cat state ;;
     metadata) echo "$last" | sed 's|<attachments|& xmlns="urn:blockpool:libvirt:1"|' >next.$$ && mv next.$$ metadata ;;
+    dumpxml) echo "<domain><uuid>$(cat uuid)</uuid><metadata>$(cat metadata)</metadata>"
+        echo "<devices>$(cat devices device)</devices></domain>" ;;
+    event) exec tail -f events ;;
     attach-device) [ ! -e device ] || { echo 'error: the target is in use' >&2; exit 1; }; cat >device ;;
 esac
 "#;
@@ -55,6 +66,7 @@ impl<'a> Libvirt<'a> {
 
     fn put(&self, file: &str, text: &str) {
         let next = self.folder.join("next");
+        fs::create_dir_all(self.folder.join(file).parent().unwrap()).unwrap();
         fs::write(&next, text).and_then(|()| fs::rename(next, self.folder.join(file))).unwrap();
     }
 
@@ -62,6 +74,7 @@ impl<'a> Libvirt<'a> {
         let mut command = Command::new(path);
         let programs = program("blockpool").with_file_name("");
         command.env("PATH", format!("{}:{}:/usr/bin:/bin", self.folder.display(), programs.display()));
+        command.env("BLOCKPOOL_LIBVIRT_ROOT", &self.folder);
         command.env("BLOCKPOOL_CONFIG", self.cluster.dir().join(format!("config/host-{}.toml", self.host)));
         command
     }
@@ -88,10 +101,18 @@ impl<'a> Libvirt<'a> {
 
     /// The calls of a start, after `first` if that is `migrate` or `restore`. Gives the hook's complaint.
     fn launch(&self, first: Option<&str>, metadata: &str) -> Result<(), String> {
-        let mut xml = self.xml(metadata);
+        let operations = Vec::from_iter(first.into_iter().chain(LAUNCH));
+        self.calls(&self.xml(metadata), &operations).map(drop)
+    }
+
+    /// Gives the XML as the hook has left it.
+    fn calls(&self, xml: &str, operations: &[&str]) -> Result<String, String> {
+        let mut xml = xml.to_owned();
         _ = fs::remove_file(self.folder.join("metadata"));
-        self.put("state", if first == Some("migrate") { "paused (migrating)" } else { "running (booted)" });
-        for operation in first.into_iter().chain(["prepare", "start", "started"]) {
+        self.put("events", "");
+        self.put("devices", &self.devices);
+        self.put("state", if operations.contains(&"migrate") { "paused (migrating)" } else { "running (booted)" });
+        for operation in operations {
             let answer = self.call(&xml, operation, "-").start().finish();
             if !answer.status.success() {
                 assert_eq!(answer.stderr.lines().count(), 1, "{answer:?}");
@@ -99,7 +120,7 @@ impl<'a> Libvirt<'a> {
             }
             xml = if answer.stdout.is_empty() { xml } else { answer.stdout };
         }
-        Ok(())
+        Ok(xml)
     }
 
     /// Gives the metadata, as a save file or a migration would carry it.
@@ -114,13 +135,41 @@ impl<'a> Libvirt<'a> {
     }
 
     fn metadata(&self) -> String {
-        wait_until("the VM has its stamp", || self.folder.join("metadata").exists());
-        fs::read_to_string(self.folder.join("metadata")).unwrap()
+        let host = format!("host-{}", self.host);
+        let rows = Vec::from_iter(self.disks.iter().map(|disk| self.cluster.disk(disk)));
+        let own = rows.iter().flat_map(|row| row["attachments"].as_array().unwrap()).filter(|it| it["host"] == *host);
+        let tokens = Vec::from_iter(own.map(|it| it["token"].as_str().unwrap()));
+        let mut metadata = String::new();
+        wait_until("the VM has its stamp", || {
+            metadata = self.metadata_now();
+            !metadata.is_empty() && tokens.iter().all(|token| metadata.contains(token))
+        });
+        metadata
+    }
+
+    fn metadata_now(&self) -> String {
+        fs::read_to_string(self.folder.join("metadata")).unwrap_or_default()
+    }
+
+    fn tell(&self, event: &str, detail: &str) {
+        let mut events = fs::File::options().append(true).open(self.folder.join("events")).unwrap();
+        writeln!(events, "event '{event}' for domain '{VM}': {detail}").unwrap();
+    }
+
+    /// Gives the metadata of the save file.
+    fn save(&self) -> String {
+        let metadata = self.metadata();
+        self.release_with(&self.xml(&metadata), "saved");
+        metadata
     }
 
     fn release(&self, reason: &str) {
+        self.release_with(&self.xml(&self.metadata_now()), reason);
+    }
+
+    fn release_with(&self, xml: &str, reason: &str) {
         for (operation, reason) in [("stopped", "-"), ("release", reason)] {
-            assert_eq!(self.call(&self.xml(""), operation, reason).succeeds(), "");
+            assert_eq!(self.call(xml, operation, reason).succeeds(), "");
         }
     }
 
@@ -242,19 +291,17 @@ fn saved_memory_is_restored_only_onto_the_disks_as_it_has_left_them() {
     let cluster = cluster();
     let [first, second] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
     let [older, newer] = [1, 2].map(|byte| {
-        let saved = first.start();
+        first.start();
         first.assert_writes(byte);
-        first.release("saved");
-        saved
+        first.save()
     });
     for libvirt in [&first, &second] {
         assert_refused(libvirt.launch(Some("restore"), &older), CHANGED);
         assert_refused(libvirt.launch(Some("restore"), ""), "names no token");
     }
     second.launch(Some("restore"), &newer).unwrap();
-    let newest = second.metadata();
     second.assert_writes(3);
-    second.release("saved");
+    let newest = second.save();
     assert_refused(second.launch(Some("restore"), &newer), CHANGED);
 
     cluster.write(2, DISKS[1], 0, &[4; 512]);
@@ -287,12 +334,10 @@ fn a_snapshot_of_the_memory_of_a_vm_that_ran_on_is_not_restored() {
 fn a_restore_whose_qemu_fails_to_start_can_be_repeated() {
     let cluster = cluster();
     let libvirt = Libvirt::new(&cluster, 0, &DISKS);
-    let saved = libvirt.start();
-    libvirt.release("saved");
+    libvirt.start();
+    let saved = libvirt.save();
     for _ in 0..2 {
-        for operation in ["restore", "prepare"] {
-            libvirt.call(&libvirt.xml(&saved), operation, "-").succeeds();
-        }
+        libvirt.calls(&libvirt.xml(&saved), &["restore", "prepare"]).unwrap();
         libvirt.release("failed");
     }
     libvirt.launch(Some("restore"), &saved).unwrap();
@@ -355,6 +400,35 @@ fn other_vms_are_left_alone_with_no_cluster_and_with_no_configuration() {
 }
 
 #[test]
+fn other_programs_metadata_need_not_declare_its_prefixes() {
+    const ODD: &str = "<a:b xmlns:a='urn:a'><a:c xsi:nil='true'>\u{e9}</a:c></a:b><d:e xmlns:d='urn:d' f:g=''/>";
+    let cluster = cluster();
+    Libvirt::new(&cluster, 1, &[]).launch(None, ODD).unwrap();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS);
+    libvirt.launch(None, ODD).unwrap();
+    let saved = libvirt.xml(&format!("{ODD}{}", libvirt.save()));
+    assert!(libvirt.calls(&saved, &["restore", "prepare", "started"]).unwrap().contains(ODD));
+    libvirt.assert_writes(1);
+}
+
+#[test]
+fn a_daemon_that_waits_for_etcd_lets_libvirt_start() {
+    let cluster = Cluster::start();
+    let libvirt = Libvirt::new(&cluster, 0, &[]);
+    libvirt.put("systemctl", "#!/bin/sh\necho '1 blockpool.service start running\n2 libvirtd.service start waiting'");
+    fs::set_permissions(libvirt.folder.join("systemctl"), fs::Permissions::from_mode(0o755)).unwrap();
+    [Node::Etcd(0), Node::Host(0)].into_iter().for_each(|node| cluster.kill(node).unwrap());
+    let path = cluster.socket(0).with_added_extension("n");
+    let systemd = UnixDatagram::bind(&path).unwrap();
+    systemd.set_read_timeout(Some(Duration::from_secs(150))).unwrap();
+    let mut daemon = libvirt.command(program("blockpool")).arg("host").env("NOTIFY_SOCKET", path).spawn().unwrap();
+    let mut message = [0; 7];
+    let heard = systemd.recv(&mut message);
+    daemon.kill().and(daemon.wait()).and(heard).unwrap();
+    assert_eq!(&message, b"READY=1");
+}
+
+#[test]
 fn bad_xml_is_refused_in_a_line_but_never_kills_a_running_vm() {
     let cluster = cluster();
     let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
@@ -390,8 +464,7 @@ fn a_plugged_disk_is_treated_like_the_others() {
     libvirt.disks.push(DISKS[1].into());
     libvirt.assert_writes(1);
 
-    let saved = libvirt.metadata();
-    libvirt.release("saved");
+    let saved = libvirt.save();
     assert!(is_detached(&cluster));
     libvirt.put("state", "shut off (saved)");
     assert!(plug.fails().contains("is not running"));
@@ -457,10 +530,9 @@ fn a_marked_disk_is_reset_by_a_shutdown_and_by_nothing_else() {
     second.release("destroyed");
     assert_eq!(bytes_of_disks(&cluster), [1, 1]);
     second.launch(Some("migrate"), &metadata).unwrap();
-    let metadata = second.finish_migration();
+    second.finish_migration();
     first.release("migrated");
-    second.release("saved");
-    first.launch(Some("restore"), &metadata).unwrap();
+    first.launch(Some("restore"), &second.save()).unwrap();
     assert_eq!(bytes_of_disks(&cluster), [1, 1]);
 
     first.release("shutdown");

@@ -4,55 +4,55 @@ use super::*;
 
 scripts! {
     #[ignore = "needs real libvirt"]
-    refused_start_wipes_idle_disk, [Namespaces, Qemu], Open("and the running VM's disk now holds '");
+    refused_start_wipes_idle_disk, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    rollout_resets_saved_desktop, [Namespaces, Qemu], Open("the rollout has reset the saved desktop's");
+    rollout_resets_saved_desktop, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    save_after_migration_is_dropped, [Namespaces, Qemu], Open("the save is not restored: virsh start has");
+    save_after_migration_is_dropped, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    refused_restore_resets_saved_disk, [Namespaces, Qemu], Open("and the saved VM's disk has been reset: it");
+    refused_restore_resets_saved_disk, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    failed_restore_cannot_be_repeated, [Namespaces, Qemu], Open("nothing has run on the disk since the save");
+    failed_restore_cannot_be_repeated, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    interrupted_restore_destroys_the_save, [Namespaces, Qemu], Open("the repeated restore has reset the saved");
+    interrupted_restore_destroys_the_save, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    refused_restore_drops_managed_save, [Namespaces, Qemu], Open("the hook's refusal has made libvirt delete");
+    refused_restore_drops_managed_save, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    stale_copy_migrates_with_own_xml, [Namespaces, Qemu], Open("d' where it wrote 'first', and has");
+    stale_copy_migrates_with_own_xml, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    auto_reset_under_external_snapshot, [Namespaces, Qemu], Open("': the image where it wrote before the");
+    auto_reset_under_external_snapshot, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    memory_snapshot_resumes_on_changed_disk, [Namespaces, Qemu], Open("the guest is resumed, and reads '");
+    memory_snapshot_resumes_on_changed_disk, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    twin_restores_resume_stale_memory, [Namespaces, Qemu], Open("the old memory is resumed: the guest reads");
+    twin_restores_resume_stale_memory, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    shutdown_during_migration_skips_auto_reset, [Namespaces, Qemu], Open("the next user's desktop reads '");
+    shutdown_during_migration_skips_auto_reset, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    detach_after_crash_skips_auto_reset, [Namespaces, Qemu], Open("the next user's desktop reads '");
+    detach_after_crash_skips_auto_reset, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    hot_plug_skips_auto_reset, [Namespaces, Qemu], Open("' from the plugged disk, which the last");
+    hot_plug_skips_auto_reset, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    redefined_desktop_skips_auto_reset, [Namespaces, Qemu], Open("the next user's desktop reads '");
+    redefined_desktop_skips_auto_reset, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    killed_hook_spoils_saved_memory, [Namespaces, Qemu, Fuse], Open("no guest has run since the save, but the");
+    killed_hook_spoils_saved_memory, [Namespaces, Qemu, Fuse], Fixed;
     #[ignore = "needs real libvirt"]
-    offline_migration_skips_auto_reset, [Namespaces, Qemu], Open("the next user's desktop reads '");
+    offline_migration_skips_auto_reset, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     daemon_stops_before_proxmox_guests, [Namespaces, Qemu], Open("the guests are still shutting down, but");
     #[ignore = "needs real libvirt"]
-    copy_storage_migration_freezes_guest, [Namespaces, Qemu], Open("the migration hangs for 45 s, the guest on");
+    copy_storage_migration_freezes_guest, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    migration_after_blockcopy_hangs, [Namespaces, Qemu], Open("but its write has waited for 45 s, since");
+    migration_after_blockcopy_hangs, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    qcow2_variable_store_hangs_migration, [Namespaces, Qemu], Open("the migration hangs for 60 s, and the");
+    qcow2_variable_store_hangs_migration, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    absent_etcd_keeps_libvirt_from_starting, [Namespaces, Qemu], Open("a VM with no blockpool disk can't start");
+    absent_etcd_keeps_libvirt_from_starting, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    start_after_offline_migration_hangs, [Namespaces, Qemu], Open("the VM has booted, but its first write has");
+    start_after_offline_migration_hangs, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    odd_metadata_stops_other_vm, [Namespaces, Qemu], Open("a VM with no blockpool disk doesn't start");
+    odd_metadata_stops_other_vm, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    reboot_forgets_detach_of_saved_vm, [Namespaces, Qemu], Open("the restore is refused");
+    reboot_forgets_detach_of_saved_vm, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     growth_during_migration_reads_zeros, [Namespaces, Qemu], Open("the guest reads zeros");
     #[ignore = "needs real libvirt"]

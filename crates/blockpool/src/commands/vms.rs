@@ -1,0 +1,104 @@
+//! Tells a disk's head what its VM's manager knows: that the guest runs, is saved, or has never run.
+
+use super::Operator;
+use anyhow::{Context, Result, bail, ensure};
+use blockpool_block::{AttachmentChange, Standing, Token};
+use blockpool_disk::{Command, CommandError, Head, MarkChange, VmMarks};
+use serde::{Deserialize, Serialize};
+use std::time::{Duration, Instant};
+use tokio::time::sleep;
+
+/// A handover takes about 0.3 s. One that is later is waited for by repeating the call.
+const HANDOVER_WITHIN: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(50);
+
+/// How a VM leaves a disk that is not to be reset now. By default no saved memory can be resumed afterwards.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parting {
+    /// Takes the place of the VM's token. Only memory that names it can be resumed.
+    pub last_writer: Option<Token>,
+    pub marks: MarkChange,
+    /// The manager doesn't know. A disk with auto-reset then counts as saved, since its VM's next boot resets it anyway.
+    pub may_be_saved: bool,
+}
+
+impl Parting {
+    /// Undoes an attach to this head, if the guest has never had the disk.
+    pub fn back_to(Head { attachments, marks, .. }: &Head, is_overlaid: bool) -> Parting {
+        let VmMarks { used, saved, overlaid } = *marks;
+        Parting {
+            last_writer: attachments.last_writer.filter(|last| attachments.standing(*last) == Standing::Revoked),
+            marks: MarkChange { used: Some(used), saved: Some(saved), overlaid: Some(overlaid || is_overlaid) },
+            may_be_saved: false,
+        }
+    }
+}
+
+impl Operator {
+    /// Detaches the token. The rest is left out if another has had the disk since, so this may be late or repeated.
+    pub(crate) async fn part(&self, disk: &str, token: Token, parting: Parting) -> Result<()> {
+        let began = Instant::now();
+        while parting.marks.saved == Some(true)
+            && self.attachments_of(disk).await?.standing(token) == Standing::Incoming
+        {
+            ensure!(began.elapsed() < HANDOVER_WITHIN, "the saved VM's migration has yet to hand disk {disk} over");
+            sleep(POLL).await;
+        }
+        self.change_by_head(disk, |head| {
+            let saved = parting.marks.saved.or((parting.may_be_saved && head.switches.auto_reset).then_some(true));
+            let is_last = head.attachments.last_writer == Some(token);
+            let change = match parting.last_writer {
+                Some(memory) => AttachmentChange::Save { token, memory },
+                None => AttachmentChange::Retire(token),
+            };
+            Ok((change, if is_last { MarkChange { saved, ..parting.marks } } else { MarkChange::NONE }))
+        })
+        .await
+    }
+
+    /// The guest of a restore is about to run, so its saved memory can't be resumed again.
+    pub(crate) async fn resume_reserved(&self, disk: &str, token: Token) -> Result<()> {
+        self.change_by_head(disk, |Head { attachments, .. }| {
+            let (attachment, after) = (attachments.current.filter(|it| it.token == token).zip(attachments.last_writer))
+                .with_context(|| format!("disk {disk} has been taken from this VM during its restore"))?;
+            let marks = MarkChange { used: Some(true), saved: Some(false), overlaid: None };
+            Ok((AttachmentChange::Resume { attachment, after }, marks))
+        })
+        .await
+    }
+
+    /// Gives the current token if that is `DISK@NAME` on this host, and notes that a VM uses it.
+    pub(crate) async fn take_on_for_vm(&self, disk: &str, host: &str, name: &str) -> Result<Option<Token>> {
+        let export = (self.id_of_host(host).await?, name.parse().ok());
+        let current = self.attachments_of(disk).await?.current.filter(|it| (it.host, it.name) == export);
+        if current.is_some() {
+            let marks = MarkChange { used: Some(true), saved: Some(false), overlaid: None };
+            // The disk never had this token, so only the marks change (A6).
+            let nothing = AttachmentChange::Detach(Token(rand::random()));
+            let plan =
+                |head: &Head| Ok((nothing, if head.attachments.current == current { marks } else { MarkChange::NONE }));
+            self.change_by_head(disk, plan).await?;
+        }
+        Ok(current.map(|current| current.token))
+    }
+
+    async fn change_by_head(
+        &self,
+        disk: &str,
+        plan: impl Fn(&Head) -> Result<(AttachmentChange, MarkChange)>,
+    ) -> Result<()> {
+        let record = self.disk(disk).await?;
+        loop {
+            let head = self.head(&record).await?;
+            let (change, marks) = plan(&head)?;
+            match self
+                .command(&record, Command::ChangeAttachments { change, marks, seen: head.attachments_since })
+                .await?
+            {
+                Ok(_) | Err(CommandError::Deleted) => return Ok(()),
+                Err(CommandError::Overtaken) => {}
+                Err(error) => bail!("a host has refused to change the attachments of disk {disk}: {error}"),
+            }
+        }
+    }
+}

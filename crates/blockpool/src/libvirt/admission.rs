@@ -1,0 +1,75 @@
+//! Whether memory that comes from elsewhere may run on a disk. Nothing here changes a disk.
+
+use super::domain::{Layer, Uuid};
+use super::stamp::Stamp;
+use super::wanted::Wanted;
+use crate::commands::{AttachMode, Operator};
+use crate::manager::site::Site;
+use anyhow::{Context, Result, bail, ensure};
+use blockpool_block::Attachments;
+use blockpool_disk::Head;
+
+pub const BOOT: &str = "boot the VM afresh, with `virsh start --force-boot` if it has a managed save";
+
+/// How a qcow2 file of version 3 begins. Earlier ones have no bitmaps.
+const QCOW2_V3: &[u8] = b"QFI\xfb\0\0\0\x03";
+/// The last byte of the header's `autoclear_features`, whose lowest bit says that it has bitmaps.
+const BITMAPS_BYTE: usize = 95;
+
+pub fn for_restore(site: &Site, vm: &Uuid, disk: &str, head: &Head, saved: &Stamp) -> Result<AttachMode> {
+    let (token, memory_token) = (saved.token(disk).zip(saved.memory(disk))).with_context(|| {
+        format!("this saved memory names no token of disk {disk}, which may have changed since; {BOOT}")
+    })?;
+    let Attachments { current, last_writer, .. } = head.attachments;
+    let after = site.ledger.stand_in(vm, disk, memory_token)?;
+    // A current token that is not the last writer is that of a restore whose guest has not run.
+    if last_writer == Some(after) && current.is_none_or(|current| current.token != after) {
+        return Ok(AttachMode::Reserve { after });
+    }
+    let state = if current.is_some() { "is still attached" } else { "was detached without this save" };
+    ensure!(
+        last_writer != Some(token),
+        "disk {disk} {state}, so its VM may have run on since this memory was saved; if it is certain that it has not, \
+         run `blockpool libvirt confirm-save {disk} {token} {memory_token}`, and otherwise {BOOT}"
+    );
+    bail!("disk {disk} has been in use since this memory was saved, and resuming could corrupt it; {BOOT}")
+}
+
+pub async fn for_migration(operator: &Operator, wanted: &Wanted, head: &Head, source: &Stamp) -> Result<AttachMode> {
+    let Wanted { disk, layer, .. } = wanted;
+    let Some(source) = source.token(disk) else {
+        // Nobody has ever had it, so the migration copies the storage to it.
+        ensure!(
+            head.attachments_since == 1,
+            "the XML of the VM that migrates names no token of disk {disk}, so it may have lost that disk; make the file \
+             for --xml from `virsh dumpxml --migratable`, without --inactive. If the VM has only just got the disk, \
+             repeat this"
+        );
+        return Ok(AttachMode::Start);
+    };
+    ensure!(
+        head.attachments.current.is_some_and(|current| current.token == source),
+        "the VM that migrates doesn't have disk {disk}, since its token {source} is not the current one; see \
+         `blockpool status`"
+    );
+    // That write comes after libvirt has begun to call the VM running, when it is too late to make the migration fail.
+    ensure!(
+        *layer != Layer::Qcow2Variables,
+        "disk {disk} holds the firmware's variables as a qcow2, which the destination would have to write while the \
+         source still has the disk; keep them raw, or stop the VM to move it"
+    );
+    ensure!(*layer != Layer::Qcow2 || !has_bitmaps(operator, disk).await?, bitmap_refusal(disk));
+    Ok(AttachMode::Incoming { from: None })
+}
+
+pub async fn has_bitmaps(operator: &Operator, disk: &str) -> Result<bool> {
+    let header = operator.header_of(disk).await?;
+    Ok(header.starts_with(QCOW2_V3) && header.get(BITMAPS_BYTE).is_some_and(|byte| byte & 1 != 0))
+}
+
+pub fn bitmap_refusal(disk: &str) -> String {
+    format!(
+        "the qcow2 on disk {disk} has a persistent bitmap, which the destination would have to write while the source \
+         still has the disk; remove it with `virsh checkpoint-delete`, or stop the VM to move it"
+    )
+}

@@ -1,0 +1,36 @@
+//! Tells `prepare`, through the VM's XML, that it is called for a migration or a restore.
+
+use super::domain::Domain;
+use super::files::Files;
+use super::stamp::{Announcement, Stamp, Way};
+use crate::manager::site::Site;
+use anyhow::{Result, ensure};
+use blockpool_block::Token;
+
+/// Gives the serial number that the ledger must note, and the new XML.
+///
+/// That has the tokens that `prepare` will attach, so the VM has its stamp even for a save that is waiting already.
+pub fn announce<'a>(domain: &Domain, way: Way, disks: impl Iterator<Item = &'a String>) -> Result<(u64, String)> {
+    let serial = rand::random();
+    let tokens = disks.map(|disk| (disk.clone(), Token(rand::random()))).collect();
+    let element =
+        Stamp { serial: Some(serial), tokens }.to_xml_with(&Announcement { way, from: domain.stamp.clone() })?;
+    Ok((serial, domain.xml_with_stamp(&element)))
+}
+
+/// For `prepare`. None if the VM boots.
+pub fn take<'a>(site: &Site, domain: &'a Domain, files: &Files) -> Result<Option<&'a Announcement>> {
+    let Some((announcement, serial)) = domain.announcement.as_ref().zip(domain.stamp.serial) else { return Ok(None) };
+    let is_new = site.ledger.take_announcement(serial)?;
+    // An offline migration has no `prepare`, and makes the announced XML the VM's definition.
+    if files.is_defined_with(serial)? {
+        return Ok(None);
+    }
+    // Only `restore` succeeds without its note.
+    ensure!(
+        is_new || announcement.way == Way::Migration,
+        "this host has no note of this restore; see the system's log, and repeat it. To boot from a copy of a VM's XML, \
+         remove blockpool's element from its <metadata>"
+    );
+    Ok(is_new.then_some(announcement))
+}

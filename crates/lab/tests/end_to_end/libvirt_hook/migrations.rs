@@ -1,0 +1,71 @@
+//! A migration is told from a start, and is refused or ended if it could only hang.
+
+use super::*;
+
+#[test]
+fn a_live_migration_whose_xml_has_no_stamp_gets_no_disk_that_was_ever_attached() {
+    let cluster = cluster();
+    let [source, destination] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    // This one copies its storage to new disks.
+    source.launch(Some("migrate"), "").unwrap();
+    source.assert_writes(1);
+    assert_refused(destination.launch(Some("migrate"), ""), "names no token");
+    destination.start();
+    destination.release("shutdown");
+    assert_refused(destination.launch(Some("migrate"), ""), "names no token");
+}
+
+#[test]
+fn a_start_after_an_offline_migration_is_a_start() {
+    let cluster = cluster_of_clones();
+    let [source, destination] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    source.start();
+    source.assert_writes(1);
+    let definition = destination.calls(&destination.xml(""), &["migrate"]).unwrap();
+    destination.put(&format!("etc/libvirt/qemu/{VM}.xml"), &definition);
+    // The source boots from a copy of that XML, as by `virsh create`.
+    for libvirt in [&destination, &source] {
+        libvirt.calls(&definition.replace(&destination.devices, &libvirt.devices), &LAUNCH).unwrap();
+        assert_eq!(bytes_of_disks(&cluster), [100, 1]);
+        libvirt.assert_writes(1);
+    }
+}
+
+#[test]
+fn a_write_that_blocks_a_migration_ends_it() {
+    let cluster = cluster();
+    let [source, destination] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    destination.launch(Some("migrate"), &source.start()).unwrap();
+    let mut copy = destination.connect(DISKS[0]);
+    copy.start_write(0, &[1; 512]);
+    assert_eq!(copy.reply().unwrap(), EPERM);
+    wait_until("the destination has no token", || attachments(&cluster, DISKS[1]).len() == 1);
+    source.assert_writes(2);
+}
+
+#[test]
+fn firmware_variables_migrate_only_if_they_are_raw() {
+    let cluster = cluster();
+    let [source, destination] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS[..1]));
+    let xml = destination.xml(&source.start()).replace("<disk type", "<nvram type").replace("</disk>\n", "</nvram>");
+    assert_refused(
+        destination.calls(&xml.replace("\"raw\"", "\"qcow2\""), &["migrate", "prepare"]).map(drop),
+        "variables",
+    );
+    destination.calls(&xml, &["migrate", "prepare"]).unwrap();
+}
+
+#[test]
+fn a_disk_that_the_vm_has_got_by_a_block_copy_is_handed_over() {
+    let cluster = cluster();
+    let [mut source, destination] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS[..=host]));
+    let before = source.start();
+    cluster.ok(&format!("disk attach {} --host host-0 --as vm", DISKS[1]));
+    assert_refused(destination.launch(Some("migrate"), &before), "names no token");
+    source.add_disk(DISKS[1], &[]);
+    source.put("devices", &source.devices);
+    source.tell("block-job-2", "Block Copy for vdb completed");
+    destination.launch(Some("migrate"), &source.metadata()).unwrap();
+    source.release("migrated");
+    destination.assert_writes(1);
+}

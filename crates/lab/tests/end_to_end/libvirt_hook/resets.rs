@@ -1,0 +1,101 @@
+//! No guest boots from what another run has written to a disk with auto-reset, and no reset hits a disk that is needed.
+
+use super::*;
+
+#[test]
+fn a_used_disk_is_reset_at_the_next_boot_however_its_token_has_gone() {
+    let cluster = cluster_of_clones();
+    let [first, mut second] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS[..1]));
+    let boot_and_write = |libvirt: &Libvirt| {
+        let metadata = libvirt.start();
+        assert_eq!(bytes_of_disks(&cluster)[0], 100);
+        libvirt.assert_writes(1);
+        metadata
+    };
+    second.launch(Some("migrate"), &boot_and_write(&first)).unwrap();
+    first.release("shutdown");
+    second.release("failed");
+
+    boot_and_write(&first);
+    cluster.detach_all(DISKS[0]);
+
+    boot_and_write(&first);
+    second.devices = second.devices.replace("@vm", "@anew");
+    second.start();
+    assert_eq!(bytes_of_disks(&cluster)[0], 100);
+}
+
+#[test]
+fn a_plugged_disk_is_reset_unless_this_run_has_written_it() {
+    let cluster = cluster_of_clones();
+    let [first, second] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS[host..]));
+    first.start();
+    first.assert_writes(1);
+    second.start();
+    let mut plug = second.blockpool(&["plug", "--target", "vdb", "--as", "vm", "--", VM, DISKS[0]]);
+    plug.succeeds();
+    assert_eq!(bytes_of_disks(&cluster), [100, 1]);
+    assert!(plug.fails().contains("already"));
+    second.connect(DISKS[0]).write(MIB / 2, &[2; 4096]);
+    fs::remove_file(second.folder.join("device")).unwrap();
+    plug.succeeds();
+    assert_eq!(bytes_of_disks(&cluster), [2, 1]);
+}
+
+#[test]
+fn a_start_that_is_refused_or_fails_costs_no_disk_its_content() {
+    let cluster = cluster_of_clones();
+    let [first, second] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    cluster.write(2, DISKS[0], MIB / 2, &[2; 4096]);
+    first.calls(&first.xml(""), &["prepare"]).unwrap();
+    first.release("failed");
+    first.start();
+    assert_eq!(bytes_of_disks(&cluster), [2, 100]);
+
+    let mut guest = first.connect(DISKS[1]);
+    guest.write(MIB / 2, &[3; 4096]);
+    assert_refused(second.launch(None, ""), "in use on host-0");
+    assert_eq!(bytes_of_disks(&cluster), [2, 3]);
+}
+
+#[test]
+fn a_rollout_waits_for_a_saved_vm() {
+    let cluster = cluster_of_clones();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS);
+    libvirt.start();
+    libvirt.assert_writes(1);
+    let saved = libvirt.save();
+    assert!(cluster.fails("disk reset --clones-of v100 --to v101").contains("saved"));
+    libvirt.launch(Some("restore"), &saved).unwrap();
+    assert_eq!(bytes_of_disks(&cluster), [1, 1]);
+
+    // This save is deleted, of which no hook is told.
+    libvirt.save();
+    cluster.ok(&format!("disk reset {} --force", DISKS[1]));
+    libvirt.start();
+    assert_eq!(bytes_of_disks(&cluster), [101, 100]);
+    libvirt.save();
+    libvirt.start();
+    libvirt.release("shutdown");
+    wait_until("the disks are detached", || is_detached(&cluster));
+    cluster.ok(&format!("disk reset {}", DISKS[1]));
+}
+
+#[test]
+fn nothing_resets_a_disk_under_an_overlay() {
+    let cluster = cluster_of_clones();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.start();
+    libvirt.assert_writes(1);
+    let bare = libvirt.devices.clone();
+    libvirt.devices = bare.replace("<source", "<backingStore><source").replace("</source>", "</source></backingStore>");
+    libvirt.release("shutdown");
+    cluster.ok(&format!("disk reset {} --to v101", DISKS[0]));
+    assert!(cluster.fails(&format!("disk reset {} --force", DISKS[0])).contains("overlay"));
+    libvirt.start();
+    libvirt.release("shutdown");
+    assert_eq!(bytes_of_disks(&cluster)[0], 1);
+    libvirt.devices = bare;
+    libvirt.start();
+    assert_eq!(bytes_of_disks(&cluster)[0], 101);
+}

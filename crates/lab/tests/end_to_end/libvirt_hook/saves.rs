@@ -1,0 +1,157 @@
+//! Saved memory can be restored until its guest has run, and no other memory can.
+
+use super::*;
+
+#[test]
+fn a_save_that_was_waiting_for_a_migration_is_restored() {
+    let cluster = cluster();
+    let [source, destination] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    for is_ahead_of_handover in [false, true] {
+        let xml = destination.calls(&destination.xml(&source.start()), &["migrate", "prepare", "started"]).unwrap();
+        if !is_ahead_of_handover {
+            source.release("migrated");
+        }
+        destination.release_with(&xml, "saved");
+        source.release("migrated");
+        destination.calls(&xml, &["restore", "prepare", "started"]).unwrap();
+        destination.assert_writes(1);
+        destination.release("shutdown");
+    }
+}
+
+#[test]
+fn the_restore_call_never_fails_and_prepare_refuses_in_its_place() {
+    let cluster = cluster_of_clones();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS);
+    libvirt.start();
+    libvirt.assert_writes(1);
+    let saved = libvirt.save();
+    let mut call = libvirt.call(&libvirt.xml(&saved), "restore", "-");
+    let unnoted = call.env("BLOCKPOOL_CONFIG", cluster.path("missing")).succeeds();
+    assert_refused(libvirt.calls(&unnoted, &LAUNCH).map(drop), "no note of this restore");
+    for metadata in ["", "<metadata/>", "<metadata> </metadata>"] {
+        let unstamped = libvirt.calls(&libvirt.xml("").replace("<metadata></metadata>", metadata), &["restore"]);
+        assert_refused(libvirt.calls(&unstamped.unwrap(), &LAUNCH).map(drop), "names no token");
+    }
+    libvirt.calls("<domain", &["restore"]).unwrap();
+    libvirt.launch(Some("restore"), &saved).unwrap();
+    assert_eq!(bytes_of_disks(&cluster), [1, 1]);
+}
+
+#[test]
+fn a_restore_that_is_cut_short_can_be_repeated_on_any_host() {
+    let cluster = cluster_of_clones();
+    let [first, second] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    first.start();
+    first.assert_writes(1);
+    let saved = first.save();
+    // With no reason libvirt, the hook or the host has died.
+    for reason in [None, Some("unknown"), Some("destroyed"), Some("failed"), None] {
+        let xml = first.calls(&first.xml(&saved), &["restore", "prepare"]).unwrap();
+        reason.inspect(|reason| first.release_with(&xml, reason));
+    }
+    second.launch(Some("restore"), &saved).unwrap();
+    assert_eq!(bytes_of_disks(&cluster), [1, 1]);
+    // The first host was only slow.
+    assert!(first.call(&first.xml(&saved), "started", "-").fails().contains("has been taken"));
+    first.release("failed");
+    second.assert_writes(2);
+    second.release("failed");
+    assert_refused(first.launch(Some("restore"), &saved), CHANGED);
+}
+
+#[test]
+fn of_two_restores_at_once_neither_passes_for_a_start() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS);
+    libvirt.start();
+    let stale = libvirt.xml(&libvirt.save());
+    libvirt.start();
+    libvirt.release("shutdown");
+    for xml in [(); 2].map(|()| libvirt.calls(&stale, &["restore"]).unwrap()) {
+        assert_refused(libvirt.calls(&xml, &LAUNCH).map(drop), CHANGED);
+    }
+}
+
+#[test]
+fn a_snapshot_of_the_memory_does_not_pass_for_a_later_save() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS);
+    libvirt.start();
+    let snapshots = [(); 3].map(|()| {
+        let snapshot = libvirt.metadata();
+        libvirt.tell("lifecycle", "Suspended Paused");
+        wait_until("the stamp has changed", || libvirt.metadata_now() != snapshot);
+        snapshot
+    });
+    let saved = libvirt.save();
+    snapshots.iter().for_each(|snapshot| assert_refused(libvirt.launch(Some("restore"), snapshot), CHANGED));
+    libvirt.launch(Some("restore"), &saved).unwrap();
+}
+
+#[test]
+fn memory_that_comes_with_no_restore_call_is_refused_before_it_runs() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS);
+    let mut qemu = Command::new("sh");
+    qemu.args(["-c", "read -r line", "-incoming"]).stdin(std::process::Stdio::piped());
+    let mut qemu = qemu.spawn().unwrap();
+    let words = format!("/proc/{}/cmdline", qemu.id());
+    wait_until("it runs", || fs::read_to_string(&words).unwrap().contains("-incoming"));
+    libvirt.put(&format!("run/libvirt/qemu/{VM}.pid"), &qemu.id().to_string());
+    let outcome = libvirt.launch(None, "");
+    qemu.wait().unwrap();
+    assert_refused(outcome, "a snapshot of the memory alone");
+}
+
+#[test]
+fn a_save_that_libvirt_has_not_told_of_keeps_its_disks_and_can_be_confirmed() {
+    let cluster = cluster_of_clones();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.start();
+    libvirt.assert_writes(1);
+    for reason in [Some("unknown"), Some("crashed"), None] {
+        let saved = libvirt.metadata();
+        reason.inspect(|reason| libvirt.release_with(&libvirt.xml(&saved), reason));
+        let refusal = libvirt.launch(Some("restore"), &saved).unwrap_err();
+        libvirt.release("failed");
+        assert_eq!(bytes_of_disks(&cluster)[0], 1);
+        let advice = refusal.split('`').nth(1).unwrap().strip_prefix("blockpool libvirt ").unwrap();
+        libvirt.blockpool(&[]).args(advice.split(' ')).succeeds();
+        libvirt.launch(Some("restore"), &saved).unwrap();
+    }
+}
+
+/// As the last release leaves things: a stamp with no serial number, an owed detach, and a failed restore's token.
+#[test]
+fn a_save_of_the_last_release_is_restored() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let (disk, ledger) = (DISKS[0], cluster.socket(0).with_added_extension("libvirt"));
+    let note = |file: &str, text: &str| libvirt.put(ledger.join(file).to_str().unwrap(), text);
+    for replaced in [None, Some(0xab_u64)] {
+        cluster.ok(&format!("disk attach {disk} --host host-0 --as vm"));
+        let token = cluster.current_token(disk).0;
+        note(&format!("detach/{token:016x}"), &format!("{disk:?}"));
+        if let Some(saved) = replaced {
+            note(&format!("stand-ins/{UUID}"), &format!(r#"{{"{disk}":{{"saved":{saved},"token":{token}}}}}"#));
+        }
+        let entry = format!("<disk name='{disk}' token='{:016x}'/>", replaced.unwrap_or(token));
+        let saved = format!("<attachments xmlns='urn:blockpool:libvirt:1'>{entry}</attachments>");
+        libvirt.launch(Some("restore"), &saved).unwrap();
+        libvirt.release("shutdown");
+        assert_refused(libvirt.launch(Some("restore"), &saved), CHANGED);
+    }
+}
+
+#[test]
+fn a_daemon_that_starts_takes_the_steps_that_its_host_owes() {
+    let cluster = cluster();
+    let (libvirt, disk) = (Libvirt::new(&cluster, 0, &[]), DISKS[0]);
+    cluster.ok(&format!("disk attach {disk} --host host-0"));
+    let token = cluster.current_token(disk).0;
+    let owed = cluster.socket(0).with_added_extension("libvirt").join(format!("owed/{token:016x}"));
+    libvirt.put(owed.to_str().unwrap(), &format!(r#"["Detach",{{"disk":"{disk}","token":{token}}}]"#));
+    cluster.restart(Node::Host(0)).unwrap();
+    wait_until("the disk is detached", || is_detached(&cluster));
+}
