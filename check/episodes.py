@@ -567,8 +567,8 @@ def snapshots(rig):
                 for other in contents:
                     _check_bitmap(rig, disk, contents, name, other)
 
-    def take(disk, name, faults):
-        taken[disk][name] = _capture(rig, P.OWN_SNAPSHOT, disk, f"{disk}/{name}", faults, "disk", "snapshot", disk, name)
+    def take(disk, name, faults, *options):
+        taken[disk][name] = _capture(rig, P.OWN_SNAPSHOT, disk, f"{disk}/{name}", faults, "disk", "snapshot", disk, name, *options)
 
     for disk in rig.disks:
         take(disk, "first", crash_of_holders(disk))
@@ -595,7 +595,7 @@ def snapshots(rig):
     rig.boot(1)
     for disk in rig.disks:
         rig.must_run([P.OWN_SNAPSHOT], "disk", "delete-snapshot", disk, "first")
-        take(disk, "first", lambda: None)
+        take(disk, "first", lambda: None, "--reuse-name")
     check_all()
     for disk, contents in taken.items():
         for name in contents:

@@ -1,4 +1,4 @@
-//! The names that disks have had, kept on the array so that they outlive etcd (R33).
+//! The names that disks have had, and those by which snapshots were read, kept on the array so that they outlive etcd (R33).
 //!
 //! Each is a notice that belongs to no cluster and is never removed. They are spread over 256 folders, so that looking
 //! one up lists few others.
@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use std::collections::HashMap;
 
 const FOLDERS: &str = "former-disks-";
+const SNAPSHOTS_FOLDERS: &str = "read-snapshots-";
 const RELEASED: &str = "released";
 const DELETED: &str = "deleted";
 
@@ -50,6 +51,17 @@ pub async fn were_all_released(array: &Array, name: &str) -> Result<Option<bool>
     Ok(verdict(&array.list_notices(&folder).await?, &hash))
 }
 
+/// `export` is DISK/SNAPSHOT.
+pub async fn remember_reader(array: &Array, export: &str) -> Result<(), Error> {
+    let (folder, hash) = place_in(SNAPSHOTS_FOLDERS, export);
+    array.post_notice(&folder, &hash).await
+}
+
+pub async fn has_had_reader(array: &Array, export: &str) -> Result<bool, Error> {
+    let (folder, hash) = place_in(SNAPSHOTS_FOLDERS, export);
+    Ok(array.list_notices(&folder).await?.contains(&hash))
+}
+
 /// The notices of every folder, for looking many names up.
 pub struct All(HashMap<String, Vec<String>>);
 
@@ -73,8 +85,12 @@ fn verdict(notices: &[String], hash: &str) -> Option<bool> {
     fates.map(|fate| fate == RELEASED).reduce(|a, b| a && b)
 }
 
-/// A disk's name may be too long to be part of another, so a hash stands for it.
 fn place_of(name: &str) -> (String, String) {
+    place_in(FOLDERS, name)
+}
+
+/// A disk's name may be too long to be part of another, so a hash stands for it.
+fn place_in(folders: &str, name: &str) -> (String, String) {
     let hash = blake3::hash(name.as_bytes()).to_hex();
-    (format!("{FOLDERS}{}", &hash[..2]), hash[..32].to_owned())
+    (format!("{folders}{}", &hash[..2]), hash[..32].to_owned())
 }

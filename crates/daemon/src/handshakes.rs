@@ -29,6 +29,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsStream;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
+const NOTED_WITHIN: Duration = Duration::from_secs(10);
 const PORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
@@ -148,6 +149,19 @@ impl Handshakes {
         }
     }
 
+    /// A client may reconnect to a snapshot's plain name at any time, so no later snapshot gets it unasked (R33). The
+    /// snapshot that is served must be looked up after this. A full array doesn't keep a backup from being made.
+    async fn remember_reader(&mut self, export: &str) -> Result<(), String> {
+        self.catalog.open(export).await?;
+        let noted =
+            tokio::time::timeout(NOTED_WITHIN, blockpool_array::former_names::remember_reader(&self.array, export))
+                .await;
+        if !matches!(noted, Ok(Ok(()))) {
+            tracing::warn!(export, "can't note on the array that this snapshot has a reader");
+        }
+        Ok(())
+    }
+
     async fn first_block(&self, disk: DiskId) -> Option<Option<Vec<u8>>> {
         loop {
             match self.mailbox.command(disk, Command::LookUp).await? {
@@ -239,6 +253,9 @@ impl Exports for Handshakes {
     }
 
     async fn open(&mut self, name: &str) -> Result<(ExportInfo, Opened), String> {
+        if name.contains('/') && !name.contains('@') {
+            Box::pin(self.remember_reader(name)).await?;
+        }
         let (info, mut opened) = self.catalog.open(name).await?;
         if let Some(home) = opened.home() {
             opened.home_lock = Some(self.home_locks.take(home).await?);

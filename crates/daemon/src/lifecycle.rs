@@ -39,6 +39,8 @@ const VISIT_TIMEOUT: Duration = Duration::from_secs(2);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 /// Lets the operator who asked for an evacuation hear that it is done.
 const LAST_WORDS: Duration = Duration::from_millis(50);
+/// A writer that takes longer has a write or a mount that hangs, and goes on without the daemon.
+const WRITERS_END_WITHIN: Duration = Duration::from_secs(10);
 
 /// Ready once the driver has been told to exit. An error makes systemd start the daemon again.
 pub type Ending = JoinHandle<anyhow::Result<()>>;
@@ -290,6 +292,18 @@ async fn follow_members(mut members: watch::Receiver<Arc<Roster>>, addresses: Ad
     }
 }
 
+/// The power may go as soon as the daemon has, and an unmarked session would then need a fence (R12).
+async fn end_sessions(array: &Array) {
+    let ended = async {
+        while !array.finish_sessions() {
+            sleep(LAST_WORDS).await;
+        }
+    };
+    if timeout(WRITERS_END_WITHIN, ended).await.is_err() {
+        tracing::warn!("the writer process still waits for the array; if this host is powered off now, fence it");
+    }
+}
+
 struct Departure {
     etcd: Etcd,
     array: Array,
@@ -323,7 +337,7 @@ impl Departure {
         let _ = std::fs::remove_file(&self.nbd_socket);
         self.nbd.shutdown().await;
         self.leave(outcome.is_ok()).await;
-        _ = tokio::join!(self.membership.leave(), self.presence.end(), sleep(LAST_WORDS));
+        _ = tokio::join!(self.membership.leave(), self.presence.end(), end_sessions(&self.array), sleep(LAST_WORDS));
         tracing::info!("left");
         self.mailbox.post(Event::Exit);
         outcome

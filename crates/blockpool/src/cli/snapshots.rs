@@ -20,6 +20,11 @@ pub enum SnapshotCommand {
         disk: String,
         /// A name that none of its snapshots has
         name: String,
+        /// Take the name although a client has read an earlier snapshot by it, and not by its pinned name
+        // Lets such a name be used again. Off, since a backup that reconnects would mix the two snapshots. Use it once
+        // that client has ended (journal/bugs/backup-reconnects-to-later-snapshot.md).
+        #[arg(long)]
+        reuse_name: bool,
     },
     /// List a disk's snapshots, oldest first
     Snapshots {
@@ -56,7 +61,12 @@ pub enum SnapshotCommand {
 
 pub async fn run(operator: &Operator, command: SnapshotCommand) -> Result<()> {
     match command {
-        SnapshotCommand::Snapshot { disk, name } => operator.take_snapshot(&disk, &name).await?,
+        SnapshotCommand::Snapshot { disk, name, reuse_name } => {
+            if !reuse_name {
+                operator.ensure_no_reader_awaits_snapshot(&disk, &name).await?;
+            }
+            operator.take_snapshot(&disk, &name).await?
+        }
         SnapshotCommand::Snapshots { disk, json } => {
             let (rows, header) =
                 (operator.list_snapshots(&disk).await?, ["SNAPSHOT", "TAKEN", "SIZE", "IMAGE", "PINNED NAME"]);

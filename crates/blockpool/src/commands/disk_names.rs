@@ -96,6 +96,18 @@ impl Operator {
         self.claims().or_undo(claimed, check).await
     }
 
+    /// The same for a new snapshot's name. Only one by which a client has read an earlier snapshot is refused.
+    pub async fn ensure_no_reader_awaits_snapshot(&self, disk: &str, name: &str) -> Result<()> {
+        let export = format!("{disk}/{name}");
+        ensure!(
+            !former_names::has_had_reader(&self.array, &export).await?
+                || self.list_snapshots(disk).await?.iter().any(|snapshot| snapshot.name == name),
+            "a client has read an earlier snapshot as {export}, and if it still does, it would reconnect to this one; \
+             choose another name, or make sure that it has ended and add --reuse-name"
+        );
+        Ok(())
+    }
+
     pub(super) async fn former_disk(&self, name: &str) -> Result<Option<FormerDisk>> {
         if let Some(former) = self.etcd.former_disk(name).await? {
             return Ok(Some(former));

@@ -98,7 +98,8 @@ impl Operator {
                     let volumes = some_of(&volumes);
                     notice(&format!("{name} has left, but a write to {volumes} may still land; reboot it now"));
                 }
-                return self.wait_until_ended(&entry, status.id).await;
+                self.wait_until_ended(&entry, status.id).await?;
+                return if volumes.is_empty() { self.ensure_needs_no_fence(name).await } else { Ok(()) };
             }
             let Ok(status) = self.contacts.status(entry.address).await else { continue };
             bar.set_position(at_first.saturating_sub(held(&status.host.log)));
@@ -113,6 +114,22 @@ impl Operator {
                 bar.suspend(|| notice(&format!("{name} is still leaving, since one of its disks is {cause}; {step}")));
             }
         }
+    }
+
+    /// Its writer process outlives the daemon for as long as a write hangs (R12).
+    async fn ensure_needs_no_fence(&self, name: &str) -> Result<()> {
+        let Ok(Ok(sessions)) = timeout(ENDED_WITHIN, self.array.sessions_of(name)).await else {
+            notice(&format!("{name} has left, but the array doesn't say whether its last writes have ended"));
+            return Ok(());
+        };
+        let answers = join_all(sessions.iter().map(|session| timeout(ENDED_WITHIN, self.array.fence(*session)))).await;
+        let advice = format!("once it is off, run `blockpool fence {name} --powered-off`");
+        let is_writing = answers.iter().any(|it| matches!(it, Ok(Err(blockpool_array::Error::StillWriting { .. }))));
+        ensure!(!is_writing, "{name} has left, but one of its writes hangs; {advice}");
+        if !answers.iter().all(|it| matches!(it, Ok(Ok(())))) {
+            notice(&format!("{name} has left, but could not tell the array that its writes have ended; {advice}"));
+        }
+        Ok(())
     }
 
     /// A daemon says that it has left a moment before it ends, and until then other commands take it for running.

@@ -81,6 +81,10 @@ impl OldEtcd {
         Ok(self.values(RECORDS)?.into_iter().map(|(_, record)| record).collect())
     }
 
+    pub fn has_begun(&self) -> bool {
+        matches!(self.identity.format, Format::Upgrading(_))
+    }
+
     /// Locks the old programs out. Fails if one of them has written since the keys were read.
     pub async fn begin(&mut self) -> Result<(), EtcdError> {
         let is_unchanged = Compare::mod_revision(keys::ALL, CompareOp::Less, self.revision + 1).with_prefix();

@@ -181,6 +181,13 @@ impl Sessions {
         Some(own.writer.id().session(own.next_session - 1))
     }
 
+    /// Says whether every writer has ended.
+    pub fn finish(&self) -> bool {
+        let state = self.state();
+        state.writers.iter().for_each(|own| own.writer.finish());
+        state.writers.iter().all(|own| own.writer.is_over() || own.writer.has_died())
+    }
+
     pub fn own(&self) -> Vec<RangeInclusive<SessionId>> {
         let all_of = |writer: WriterId| writer.session(0)..=writer.session(ALL_SESSIONS - 1);
         self.state().writers.iter().map(|own| all_of(own.writer.id())).collect()

@@ -5,13 +5,13 @@
 //! interrupted one finds each disk whole in one of the two formats.
 
 use super::old_disk::OldDisk;
-use super::survey::{self, LostEtcd, MEMBERS_END_WITHIN, Surveyed};
+use super::survey::{self, BLOCKS_PER_READ, LostEtcd, MEMBERS_END_WITHIN, Surveyed};
 use crate::commands::folders::{Backup, CheckedImage, NewFolder, Reader, Storage, make_folder};
 use crate::commands::manifests::next_name;
-use crate::commands::{Bars, first_failure, notice};
+use crate::commands::{Bars, first_failure, notice, some_of};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::manifests::{self, Manifest, Unreadable};
-use blockpool_array::{Array, ArrayConfig, MarkerFile, identity_link};
+use blockpool_array::{Array, ArrayConfig, DISKS_FOLDER, MarkerFile, identity_link};
 use blockpool_block::{BLOCK_BYTES, Block, DiskRecord, Folder, FolderOp, FolderReply, Volume};
 use blockpool_cluster::etcd::OldEtcd;
 use blockpool_config::Config;
@@ -28,8 +28,6 @@ use std::time::{Duration, Instant};
 const ASIDE: &str = "_blockpool-0.2.0";
 /// Each holds a batch of 64 MiB, and its compressed copy.
 const DISKS_AT_ONCE: usize = 8;
-/// 4 MiB.
-const BLOCKS_PER_READ: u64 = 1024;
 
 pub async fn upgrade(config: &Config, lost_etcd: LostEtcd, bars: Bars) -> Result<()> {
     let ArrayConfig::Files { directory: folder, .. } = &config.array else {
@@ -57,6 +55,10 @@ pub async fn upgrade(config: &Config, lost_etcd: LostEtcd, bars: Bars) -> Result
         bail!("a listing has got the wrong kind of answer");
     };
     let is_made = |it: &Surveyed| made.contains(&Folder::Disk(it.disk.id()));
+    let has_begun = marker.is_for_folders() && etcd.as_ref().is_none_or(OldEtcd::has_begun);
+    if !has_begun {
+        ensure_none_is_left_over(folder, disks.iter().filter(|it| is_made(it)))?;
+    }
     let unmade = Vec::from_iter(disks.iter().filter(|it| !is_made(it)));
     survey::ensure_are_whole(folder, &unmade).await?;
     ensure_has_room(folder, &unmade)?;
@@ -108,15 +110,39 @@ fn has_only_folders(marker: &MarkerFile, folder: &Path) -> Result<bool> {
     Ok(marker.is_for_folders() && !has_old_disk)
 }
 
+/// A run makes folders only once it has locked the old programs out. So these are from an upgrade that was undone, and
+/// the old programs may have written to the disks since.
+fn ensure_none_is_left_over<'a>(folder: &Path, made: impl Iterator<Item = &'a Surveyed>) -> Result<()> {
+    let in_both_formats = made.filter(|it| identity_link(folder, it.disk.redo_log.id).exists());
+    let names = Vec::from_iter(in_both_formats.map(|it| &it.disk.volume.name));
+    ensure!(
+        names.is_empty(),
+        "an upgrade that was undone has left copies of {}, which lack what was written since; move {DISKS_FOLDER} and \
+         {ASIDE} out of {}, and run this again",
+        some_of(&names),
+        folder.display()
+    );
+    Ok(())
+}
+
 /// With room for the clones that are copied at once, deleting what has been moved aside always lets the upgrade go on.
 fn ensure_has_room(folder: &Path, disks: &[&Surveyed]) -> Result<()> {
     const STAT_BLOCK_BYTES: u64 = 512;
+    /// For a disk's folder and its manifest, and once more for the marker.
+    const BYTES_PER_DISK: u64 = 256 << 10;
+    const FILES_PER_DISK: u64 = 16;
+    /// Headers and the map take less than this part of a clone's blocks.
+    const OVERHEAD_DIVISOR: u64 = 16;
     let linked = disks.iter().filter(|it| it.disk.is_linked).map(|it| identity_link(folder, it.disk.volume.id));
     let mut sizes = linked.map(|it| Ok(it.metadata()?.blocks() * STAT_BLOCK_BYTES)).collect::<Result<Vec<_>>>()?;
     sizes.sort_unstable();
-    let (needed, space) = (sizes.iter().rev().take(DISKS_AT_ONCE).sum(), rustix::fs::statvfs(folder)?);
-    let has_room = space.f_bavail.saturating_mul(space.f_frsize) >= needed;
-    ensure!(has_room, "copying the linked clones needs {} of free space on the array", bytesize::ByteSize(needed));
+    let (copied, count) = (sizes.iter().rev().take(DISKS_AT_ONCE).sum::<u64>(), disks.len() as u64 + 1);
+    let (bytes, files) = (copied + copied / OVERHEAD_DIVISOR + count * BYTES_PER_DISK, count * FILES_PER_DISK);
+    let space = rustix::fs::statvfs(folder)?;
+    // A file system with no limit on files reports none at all.
+    let has_room =
+        space.f_bavail.saturating_mul(space.f_frsize) >= bytes && (space.f_files == 0 || space.f_favail >= files);
+    ensure!(has_room, "the upgrade needs {} of free space on the array, in {files} files", bytesize::ByteSize(bytes));
     Ok(())
 }
 

@@ -2,19 +2,23 @@
 
 use super::old_disk::{OldDisk, ensure_no_saved_logs};
 use super::redo_log::Version;
-use crate::commands::folders::{Backup, CheckedImage, Storage};
+use crate::commands::folders::{Backup, CheckedImage, Reader, Storage};
 use crate::commands::{first_failure, some_of};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::manifests::{self, Manifest, Newest, Unreadable};
 use blockpool_array::{identity_link, lies_outside};
-use blockpool_block::{ClusterId, Image, Volume};
+use blockpool_block::{BLOCK_BYTES, ClusterId, Image, Volume};
 use blockpool_cluster::etcd::OldEtcd;
 use blockpool_disk::Switches;
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use std::collections::HashSet;
 use std::path::Path;
 
+const BLOCK: u64 = BLOCK_BYTES as u64;
+/// 4 MiB.
+pub const BLOCKS_PER_READ: u64 = 1024;
 const DISKS_AT_ONCE: usize = 16;
 const DRAIN: &str = "with version 0.2.0, run `blockpool drain` until every disk is clean";
 use std::time::Duration;
@@ -109,6 +113,7 @@ pub fn by_etcd(etcd: &OldEtcd, folder: &Path, marked: ClusterId) -> Result<Vec<S
             name.volume
         );
     }
+    ensure_none_is_overlooked(folder, &disks)?;
     Ok(disks)
 }
 
@@ -142,9 +147,25 @@ pub fn by_manifests(folder: &Path, marked: ClusterId) -> Result<Vec<Surveyed>> {
             Err(why) => bail!("{name} {why}; put it back, or move the files _manifest.{}.* away", name.volume),
         }
     }
+    ensure_none_is_overlooked(folder, &disks)?;
     Ok(disks)
 }
 
+/// Each disk of version 0.2.0 has a redo log. After the upgrade, nothing could read one that was left behind.
+fn ensure_none_is_overlooked(folder: &Path, disks: &[Surveyed]) -> Result<()> {
+    let known: HashSet<&str> = disks.iter().map(|it| &*it.disk.redo_log.name).collect();
+    for entry in folder.read_dir()? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        ensure!(
+            !name.starts_with("_redo.") || known.contains(&*name),
+            "{name} belongs to a disk that nothing describes; put its manifest back, or to go on without that disk, move \
+             that file out of the folder"
+        );
+    }
+    Ok(())
+}
+
+/// Reads all that the conversion will, which must not fail once the old programs are locked out.
 pub async fn ensure_are_whole(folder: &Path, disks: &[&Surveyed]) -> Result<()> {
     let examine = async |Surveyed { disk, logged, may_have_leftovers }: &Surveyed| {
         ensure!(
@@ -153,13 +174,42 @@ pub async fn ensure_are_whole(folder: &Path, disks: &[&Surveyed]) -> Result<()> 
         );
         let storage = &Storage::Backup(Backup::open(folder)?);
         let content = disk.open(storage).await?;
-        CheckedImage::open_if_any(storage, disk.image.as_ref().filter(|_| *may_have_leftovers && !disk.is_linked))
-            .await?;
+        if let Some(Image { volume, index: None, .. }) = disk.image.as_ref().filter(|_| disk.is_linked) {
+            bail!("its image has no index; with version 0.2.0, run `blockpool image index {volume}`");
+        }
+        let image =
+            CheckedImage::open_if_any(storage, disk.image.as_ref().filter(|_| *may_have_leftovers && !disk.is_linked))
+                .await?;
         ensure!(content.end() >= *logged, "its redo log ends before writes that were logged, as an old copy would");
         ensure!(content.is_drained(storage).await?, "its volume lacks writes that its redo log has; {DRAIN}");
+        if !disk.is_linked && !may_have_leftovers {
+            return Ok(());
+        }
+        let mut reader = Reader::new(storage, content.pieces(), image);
+        while let Some(blocks) = reader.next().await {
+            for (range, block) in blocks {
+                block.with_context(|| unreadable_at(range.start))?;
+            }
+        }
+        // Leftovers lie where the disk has no block.
+        let (mut next, end) = (0, if disk.is_linked { 0 } else { disk.description().blocks() });
+        while next < end
+            && let Some(start) =
+                storage.next_data(&disk.volume, next * BLOCK).await?.map(|at| at / BLOCK).filter(|it| *it < end)
+        {
+            next = end.min(start + BLOCKS_PER_READ);
+            storage.blocks(&disk.volume, start..next).await.with_context(|| unreadable_at(start))?;
+        }
         Ok(())
     };
     let examine = async |it| examine(it).await.with_context(|| format!("can't upgrade disk {}", it.disk.volume));
     let results = Vec::from_iter(disks.iter().copied().map(examine));
     first_failure(stream::iter(results).buffered(DISKS_AT_ONCE).collect().await)
+}
+
+fn unreadable_at(block: u64) -> String {
+    format!(
+        "a read from byte {} on has failed; with version 0.2.0, write there again or delete the disk",
+        block * BLOCK
+    )
 }

@@ -68,7 +68,8 @@ fn a_reader_never_gets_another_snapshot_of_the_same_name_and_a_deleted_one_frees
     cluster.ok("disk delete-snapshot vm daily");
     let mut guest = cluster.start_guest(0, "vm");
     guest.write(4 * BLOCK, &new);
-    cluster.ok("disk snapshot vm daily");
+    assert!(cluster.fails("disk snapshot vm daily").contains("--reuse-name"));
+    cluster.ok("disk snapshot vm daily --reuse-name");
     wait_until("the old snapshot's space is free", || bytes_taken(&cluster, "vm") < MIB);
     // Reads may still succeed, from memory or from a deleted file that the host has open.
     assert!(readers.iter_mut().all(|reader| fits(&read_each_block(reader, 6 * BLOCK), &old)));

@@ -2,6 +2,7 @@
 
 mod first_version;
 mod preview;
+mod refusals;
 
 use crate::harness::{Cluster, Run, assert_same, program, tool};
 use blockpool_lab::cluster::Backend;
