@@ -153,7 +153,10 @@ impl Catalog {
             let known = self.mailbox.ask(|asker| Event::KnownHead(record.id, asker)).await.flatten();
             let head = self.remember_disk(record.clone(), newest([known, witnessed.as_ref().ok().cloned().flatten()]));
             match (head.map(|head| self.open_disk(&record, head, asked)), witnessed) {
-                (Some(Ok(opened)), _) => return Ok(opened),
+                (Some(Ok((info, mut opened))), _) => {
+                    *opened.guessed_size().expect("it is a disk") = Some(info.size_bytes..=info.size_bytes);
+                    return Ok((info, opened));
+                }
                 // The client may know of an attachment that this host has missed.
                 (_, Err(error)) => return Err(error.into()),
                 (Some(Err(why)), Ok(_)) => return Err(Refusal::Final(why)),
@@ -200,7 +203,8 @@ impl Catalog {
         let unknown = || format!("disk {name} has no snapshot {asked:?}; see `blockpool disk snapshots {name}`");
         let &Snapshot { position, size_bytes, ref origin, .. } = description.snapshot(asked).ok_or_else(unknown)?;
         origin.iter().try_for_each(|image| self.check_index(name, image))?;
-        let export = blockpool_disk::Export { disk: *id, head, token: None, snapshot: Some(position) };
+        let export =
+            blockpool_disk::Export { disk: *id, head, token: None, snapshot: Some(position), guessed_size: None };
         let volumes = origin.iter().map(|image| image.volume.clone()).collect();
         let opened = self.for_reading(name.clone(), Export::Disk(Box::new(export)), volumes);
         let info = ExportInfo { size_bytes, read_only: true, multi_conn: true };
@@ -223,7 +227,13 @@ impl Catalog {
         let info = ExportInfo { size_bytes: record.size_bytes, read_only: token.is_none(), multi_conn };
         let access = token.map_or(Access::ReadOnly, |token| Access::of(token, &head.attachments));
         let volumes = record.origin.iter().map(|image| &image.volume).chain(&record.home).cloned().collect();
-        let export = Export::Disk(Box::new(blockpool_disk::Export { disk: record.id, head, token, snapshot: None }));
+        let export = Export::Disk(Box::new(blockpool_disk::Export {
+            disk: record.id,
+            head,
+            token,
+            snapshot: None,
+            guessed_size: None,
+        }));
         Ok((info, Opened { access, ..self.for_reading(name, export, volumes) }))
     }
 

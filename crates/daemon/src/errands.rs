@@ -38,7 +38,13 @@ impl Errands {
     pub fn read_first_block(&mut self, disk: DiskId, head: Head, asker: BlockAsker) -> [Input; 2] {
         let connection = ConnectionId(self.next_number());
         self.readers.insert(connection, asker);
-        let export = Export::Disk(Box::new(blockpool_disk::Export { disk, head, token: None, snapshot: None }));
+        let export = Export::Disk(Box::new(blockpool_disk::Export {
+            disk,
+            head,
+            token: None,
+            snapshot: None,
+            guessed_size: None,
+        }));
         let request = Request::Read { offset: 0, length: BLOCK_BYTES as u32 };
         [Input::Connect { connection, export }, Input::Request { id: RequestId { connection, cookie: 0 }, request }]
     }

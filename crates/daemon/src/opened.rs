@@ -9,6 +9,7 @@ use blockpool_disk::Aspect;
 use blockpool_host::Export;
 use blockpool_nbd::Context;
 use blockpool_store::Snapshot;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 pub struct Opened {
@@ -35,6 +36,10 @@ impl Opened {
             Context::DirtyBitmap(name) => Aspect::ChangesFrom(position_of(name)),
         };
         contexts.iter().map(aspect).collect()
+    }
+
+    pub fn guessed_size(&mut self) -> Option<&mut Option<RangeInclusive<u64>>> {
+        if let Export::Disk(export) = &mut self.export { Some(&mut export.guessed_size) } else { None }
     }
 
     pub fn disk(&self) -> Option<DiskId> {

@@ -21,8 +21,13 @@ pub const DISK_BYTES: u64 = 1 << 30;
 
 /// A client of the disk `vm` that has finished its handshake.
 pub fn negotiated(disk: u64, access: Access, via: Transport) -> Negotiated<Opened> {
-    let export =
-        blockpool_disk::Export { disk: DiskId(disk), head: first_head(), token: access.token(), snapshot: None };
+    let export = blockpool_disk::Export {
+        disk: DiskId(disk),
+        head: first_head(),
+        token: access.token(),
+        snapshot: None,
+        guessed_size: None,
+    };
     let (export, volumes) = (Export::Disk(Box::new(export)), Vec::new());
     let export = Opened {
         name: "vm".into(),

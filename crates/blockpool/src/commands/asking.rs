@@ -81,8 +81,12 @@ impl Operator {
         command: Command,
     ) -> Result<Verdict> {
         let (answered, watched, silent_since) = Default::default();
+        let alters = matches!(command, Command::Alter { .. });
         let errand = Errand { operator: self, disk, command, began: Instant::now(), answered, watched, silent_since };
-        Box::pin(errand.run(host)).await
+        match Box::pin(errand.run(host)).await {
+            Err(error) if alters => bail!("{error:#}; the change is given up, but a last try may yet take effect"),
+            verdict => verdict,
+        }
     }
 
     /// For a command that gives [`Outcome::Done`]. Any other verdict is an error.
@@ -287,7 +291,7 @@ fn verb(command: &Command) -> &'static str {
         Command::Create(_) => "create",
         Command::ChangeAttachments { .. } => "change the attachments of",
         Command::Switch { .. } | Command::Alter { .. } => "change",
-        Command::Drain => "drain",
+        Command::Drain | Command::Flush => "drain",
         Command::Tidy => "open",
         Command::Delete => "delete",
         Command::Reopen(_) => "reopen",

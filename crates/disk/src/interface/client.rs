@@ -5,6 +5,7 @@ use blockpool_block::{BLOCK_BYTES, Block, BlockRange, DiskId, Survey, Token};
 use blockpool_store::Position;
 use bytes::Bytes;
 use std::borrow::Cow;
+use std::ops::RangeInclusive;
 
 /// Chosen by the driver, and never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -27,6 +28,9 @@ pub struct Export {
     pub token: Option<Token>,
     /// The client reads the snapshot at this position, and not the disk. It has no token.
     pub snapshot: Option<Position>,
+    /// The client was told a size that didn't come from the disk's description. It gets no answer until the true size is
+    /// known, and only failures unless that is among these (D16).
+    pub guessed_size: Option<RangeInclusive<u64>>,
 }
 
 /// What a survey of a snapshot is about.

@@ -23,12 +23,14 @@ pub enum Command {
     /// Gives `Done` once all that was acknowledged before is durable, and on a plain disk's home volume. A disk with
     /// no writer's connection is then closed.
     Drain,
+    /// The same, but if write-back has to wait for a fence, it is done once all is durable in the folder.
+    Flush,
     /// Does a closed disk's upkeep, and leaves it closed throughout (D6). An open disk whose owner is gone is taken
     /// over. Gives `Done`.
     Tidy,
     /// Gives `Done` once the change counts (S12, D12). A reset or revert first removes all attachments. It fails if `seen`
     /// is not the [`Head::attachments_since`], so a late one never takes the disk from a VM that has started since.
-    /// Other changes ignore `seen`.
+    /// A snapshot fails if the content has been replaced after that epoch. Other changes ignore `seen`.
     Alter { change: Change, seen: u32 },
     /// Refused while the disk is attached (D11). Gives `Done` once the folder is gone. A home volume stays.
     Delete,
@@ -74,6 +76,9 @@ pub enum CommandError {
     Refused(#[from] Refusal),
     #[error("it has changed since the command read it")]
     Overtaken,
+    /// D16.
+    #[error("it has been reset, reverted or reopened since the command began, so earlier writes may be gone")]
+    Replaced,
     /// Nothing has changed. Ask that host.
     #[error("another host owns it")]
     OwnedBy(Incarnation),

@@ -200,6 +200,8 @@ pub enum Query {
     Survey(BlockRange),
     /// Wait until a plain disk's home volume holds this durable position. Later writes don't prolong that.
     WriteBackTo(Position),
+    /// Gives `Safe` once these blocks are on the array, or every peer has shown that it still holds them (A5).
+    Copies(BlockRange),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -209,6 +211,7 @@ pub enum Finding {
     Description(Box<Description>),
     /// All is durable up to here.
     Durable(Position),
+    Safe,
     Survey(Survey),
     /// A revert has made the disk smaller than its reader was told. Nothing is damaged.
     PastEnd,

@@ -40,8 +40,8 @@ pub(crate) async fn run(disk: &Disk, command: Command) -> Result<Outcome> {
             check_not_served_elsewhere(disk).await?;
             insist(disk, Aim::Switch { switches, seen }).await
         }
-        Command::Drain => {
-            let drained = drain(disk).await?;
+        Command::Drain | Command::Flush => {
+            let drained = drain(disk, matches!(command, Command::Drain)).await?;
             // It has opened the files even of a closed disk.
             super::steward::close_unneeded(disk).await;
             Ok(drained)
@@ -138,13 +138,18 @@ fn is_swept(state: &State) -> bool {
     state.serving().is_none_or(|owner| owner.swept == owner.marks.as_ref().map(|it| it.counted().view.checkpoint()))
 }
 
-async fn drain(disk: &Disk) -> Result<Head> {
+async fn drain(disk: &Disk, waits_for_fence: bool) -> Result<Head> {
     loop {
         let waiting = disk.wait_for_array(false);
         if check_not_served_elsewhere(disk).await?.tenure != Tenure::Closed {
             own(disk).await?;
         }
         let (mut head, mut position) = durable(disk, Query::Flush).await?;
+        if !waits_for_fence && home::needs_fence(disk, &head) {
+            confirm_files(disk, &head, position).await?;
+            raise(disk, &head, Some(position)).await?;
+            return Ok(head);
+        }
         // Every later owner is asked for the same position, so the drain doesn't wait for what those are given to write.
         if disk.state().last_view.as_ref().is_none_or(|view| view.description().home.is_some()) {
             (head, position) = durable(disk, Query::WriteBackTo(position)).await?;
@@ -195,8 +200,11 @@ async fn confirm_files(disk: &Disk, head: &Head, position: Position) -> Result<(
 async fn alter(disk: &Disk, change: Change, seen: u32) -> Result<Head> {
     let _waiting = disk.wait_for_array(false);
     check_change(disk, &change).await?;
-    let _replacing = replaces_content(&change).then(|| disk.expect_replacement());
+    let replacing = replaces_content(&change).then(|| disk.expect_replacement());
     let mut head = if replaces_content(&change) { insist(disk, Aim::Clear { seen }).await? } else { own(disk).await? };
+    if matches!(change, Change::Snapshot { .. }) && head.content_since > seen {
+        return Err(CommandError::Replaced);
+    }
     loop {
         let result = alter_in(disk, head.epoch, change.clone()).await;
         if planted!(ResetTriedAgain) && result == Err(Trouble::Contended.into()) {
@@ -204,6 +212,7 @@ async fn alter(disk: &Disk, change: Change, seen: u32) -> Result<Head> {
             continue;
         }
         result?;
+        drop(replacing);
         if replaces_content(&change) && head.marks.used {
             insist(disk, Aim::Unused { since: head.epoch.number }).await?;
         }
@@ -229,8 +238,7 @@ async fn alter_in(disk: &Disk, epoch: Epoch, change: Change) -> Result<()> {
     disk.change(|state| {
         let owner = state.owner_of(epoch)?;
         let after = owner.stream.committed();
-        // A snapshot whose command has given up must not appear after the delete that was to clear it away.
-        owner.alterations.retain(|it| !(it.done.is_canceled() && matches!(it.change, Change::Snapshot { .. })));
+        owner.alterations.retain(|it| !it.done.is_canceled());
         match change {
             // The log, and the changes that wait for it, may need the room that this frees.
             Change::DeleteSnapshot { .. } => owner.alterations.push_front(Alteration { change, after: 0, done }),

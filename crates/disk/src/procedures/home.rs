@@ -1,6 +1,7 @@
 //! Gets an owner the right to write its plain disk's home volume (S13). Only write-back waits for this.
 
 use crate::interface::command::Trouble;
+use crate::interface::head::Head;
 use crate::runtime::io::Backoff;
 use crate::state::disk::{Disk, State};
 use crate::state::marks::needs_write_back;
@@ -20,6 +21,11 @@ fn is_named(disk: &Disk, owner: &Owner) -> bool {
 /// Writes to one block must not be under way side by side, so an earlier pass must have ended.
 pub(crate) fn may_write(disk: &Disk, state: &State) -> bool {
     state.serving().is_some_and(|owner| is_named(disk, owner)) && state.home.writes == 0
+}
+
+/// Whether the head names a session that this host can neither use nor knows to have ended.
+pub(crate) fn needs_fence(disk: &Disk, head: &Head) -> bool {
+    head.home_writer != disk.session().live.get() && !disk.state().is_home_quiet(disk, head.home_writer)
 }
 
 fn lacks_right(disk: &Disk, state: &State) -> bool {

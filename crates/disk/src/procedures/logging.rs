@@ -28,6 +28,7 @@ enum Step {
     Batch,
     UseJob,
     Checkpoint,
+    Retract,
     AskForJob(UpkeepConditions),
 }
 
@@ -53,6 +54,7 @@ async fn run(disk: Disk, epoch: Epoch) {
             Step::Batch => logger.batch(&mut writer).await,
             Step::UseJob => logger.use_job(&mut writer).await,
             Step::Checkpoint => logger.raise(writer.checkpoint(&Array::of(&disk)).await, None).await.map(drop),
+            Step::Retract => logger.retract(&mut writer).await,
             Step::AskForJob(conditions) => logger.ask_for_job(&mut writer, conditions),
         };
         if done.is_none() {
@@ -71,7 +73,7 @@ fn next_step(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Step)> 
     if can_alter {
         return Some((at_once, Step::Alter));
     }
-    if state.replacers > 0 && owner.alterations.is_empty() && owner.head.is_just_cleared() {
+    if state.awaits_replacement() && owner.alterations.is_empty() {
         return None;
     }
     let is_pressed = owner.hurried > newest.through
@@ -87,6 +89,9 @@ fn next_step(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Step)> 
         Upkeep::Prepared(_) => return Some((at_once, Step::UseJob)),
         Upkeep::Idle(asked) if *asked != Some(conditions) => return Some((at_once, Step::AskForJob(conditions))),
         Upkeep::Idle(_) | Upkeep::Running { .. } => {}
+    }
+    if owner.has_stray_change && owner.log.is_empty() {
+        return Some((at_once, Step::Retract));
     }
     let checkpoint_at = match &owner.upkeep {
         // No write comes while the folder is damaged, so no batch would show that it is whole again.
@@ -230,7 +235,15 @@ impl Logger<'_> {
         Some(())
     }
 
-    /// Nothing else is written until the change has been, since a try that failed may be in the folder (S10).
+    /// Hides a change that was given up behind a checkpoint that changes nothing. A batch does that too.
+    async fn retract(&mut self, writer: &mut Writer) -> Option<()> {
+        let same = Change::Grow { size_bytes: writer.view().description().size_bytes };
+        let logged = self.owner(|owner| Some(owner.marks.as_ref()?.newest().through))??;
+        let written = writer.change(&Array::of(self.disk), &same, logged).await;
+        self.raise(written, None).await.map(drop)
+    }
+
+    /// Tries for as long as the command waits, and no longer.
     async fn alter(&mut self, writer: &mut Writer) -> Option<()> {
         let alteration = self.owner(|owner| owner.alterations.pop_front())??;
         if let Err(error) = writer.prepare_change(&Patient(Array::of(self.disk)), &alteration.change).await {
@@ -247,21 +260,24 @@ impl Logger<'_> {
         let logged = self.owner(|owner| Some(owner.marks.as_ref()?.newest().through))??;
         let through = if replaces { logged.max(alteration.after) } else { logged };
         loop {
+            if alteration.done.is_canceled() {
+                return Some(());
+            }
             let written = writer.change(&Array::of(self.disk), &alteration.change, through).await;
             if let Err(refusal @ Error::Refused(_)) = written {
                 alteration.done.send(Err(refusal)).ok();
                 return Some(());
             }
-            self.owner(|owner| owner.is_replacing = replaces && written.is_ok())?;
+            self.owner(|owner| (owner.is_replacing, owner.has_stray_change) = (replaces && written.is_ok(), true))?;
             if self.raise(written, Some(through)).await? {
                 break;
             }
         }
+        alteration.done.send(Ok(writer.view().position())).ok();
         if replaces {
             self.disk.until(|state| state.owner_of(self.epoch)?.marks.as_ref()?.all_count().then_some(())).await;
             self.owner(|owner| owner.is_replacing = false)?;
         }
-        alteration.done.send(Ok(writer.view().position())).ok();
         Some(())
     }
 

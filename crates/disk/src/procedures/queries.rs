@@ -12,6 +12,7 @@ use crate::interface::message::{Answer, Finding, MESSAGE_BLOCKS, Query, Question
 use crate::runtime::io::Backoff;
 use crate::runtime::signal::race;
 use crate::state::disk::{Disk, State};
+use crate::state::lease::LEASE_HELD;
 use crate::state::marks::needs_write_back;
 use blockpool_block::{Block, BlockRange, Fill, Incarnation, Survey};
 use blockpool_store::{Epoch, Position, Purpose, View};
@@ -96,6 +97,7 @@ async fn while_closed(disk: &Disk, head: &Head, query: &Query) -> Option<Finding
             disk.change(|state| state.stuck_at = Some(head.epoch));
             return None;
         }
+        Query::Copies(_) => Finding::Safe,
         Query::Flush | Query::WriteBack | Query::WriteBackTo(_) => Finding::Durable(head.base),
     };
     if planted!(ClosedReadUnconfirmed) {
@@ -124,7 +126,7 @@ pub(crate) async fn gather(disk: &Disk, view: &View, gathering: &mut Gathering) 
 }
 
 fn view_of(state: &State, epoch: Epoch) -> Option<View> {
-    state.serving().filter(|owner| owner.head.epoch == epoch)?.view().cloned()
+    state.serving().filter(|owner| owner.head.epoch == epoch && !state.awaits_replacement())?.view().cloned()
 }
 
 /// Never ends once the owner has been sealed.
@@ -141,9 +143,13 @@ pub(crate) async fn as_owner(disk: &Disk, epoch: Epoch, query: &Query) -> Findin
         }
         Query::Describe => {
             // A growth that doesn't count may yet be lost.
-            let counted = |state: &mut State| Some(state.owner_of(epoch)?.marks.as_ref()?.counted().view.clone());
+            let counted = |state: &mut State| {
+                view_of(state, epoch)?;
+                Some(state.owner_of(epoch)?.marks.as_ref()?.counted().view.clone())
+            };
             Finding::Description(Box::new(disk.until(counted).await.description().clone()))
         }
+        Query::Copies(range) => confirm_copies(disk, epoch, range).await,
         Query::Flush => make_durable(disk, epoch, false, log_committed(disk, epoch)).await,
         Query::WriteBack => make_durable(disk, epoch, true, log_committed(disk, epoch)).await,
         Query::WriteBackTo(position) => make_durable(disk, epoch, true, async { *position }).await,
@@ -188,6 +194,17 @@ pub(crate) async fn read_as_owner(disk: &Disk, epoch: Epoch, range: BlockRange) 
             return gathering.finish();
         }
     }
+}
+
+/// A lease outlasts the peer that gave it, so only one that was asked for later shows that the peer still has the log.
+async fn confirm_copies(disk: &Disk, epoch: Epoch, range: &BlockRange) -> Finding {
+    let in_log = disk.until(|state| Some(state.owner_of(epoch)?.log.survey(range.clone()))).await;
+    if in_log != Survey::from_iter([(range.end, Fill::Below)]) {
+        let later = disk.io.now() + LEASE_HELD;
+        let is_held = || disk.state().owner_of(epoch)?.stream.has_lease_at(disk, later).then_some(());
+        race(disk.leased.until(is_held), async { _ = log_committed(disk, epoch).await }).await;
+    }
+    Finding::Safe
 }
 
 /// Gives a position that holds all that is committed now.

@@ -10,10 +10,12 @@ use crate::interface::head::Switches;
 use crate::interface::message::{Finding, MESSAGE_BLOCKS, Query};
 use crate::runtime::signal::race;
 use crate::state::boot::Boot;
-use crate::state::connection::{Access, Connection, Data, SnapshotReader, Write};
+use crate::state::connection::{Access, Connection, Data, Premise, SnapshotReader, Write};
 use crate::state::disk::{Disk, State};
 use blockpool_block::{Block, BlockRange, Image, Standing};
 use blockpool_store::{Content, Extent};
+use futures::FutureExt;
+use std::ops::RangeInclusive;
 
 /// A read that only the pool has to answer.
 pub(crate) struct ImageRead {
@@ -21,7 +23,7 @@ pub(crate) struct ImageRead {
     pub range: BlockRange,
 }
 
-pub(crate) fn connect(disk: &Disk, id: ConnectionId, Export { head, token, snapshot, .. }: Export) {
+pub(crate) fn connect(disk: &Disk, id: ConnectionId, Export { head, token, snapshot, guessed_size, .. }: Export) {
     disk.learn(&head);
     disk.change(|state| {
         let attachments = state.head().expect("a head has just been learnt").attachments;
@@ -47,10 +49,38 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, Export { head, token, snaps
         let access = token.map_or(Access::ReadOnly, |token| Access::Token(token, standing));
         let snapshot = snapshot.map(|position| SnapshotReader { position, views: Default::default() }.into());
         let (writes, tasks) = Default::default();
-        state
-            .connections
-            .insert(id, Connection { access, has_departed: false, writes, written_to: 0, tasks, snapshot });
+        let is_outdated = state.head().is_some_and(|newest| newest.content_since > head.content_since);
+        let premise = if is_outdated {
+            Premise::Broken
+        } else {
+            Premise::Holds { content_since: head.content_since, is_size_known: guessed_size.is_none() }
+        };
+        let mut connection =
+            Connection { access, premise, has_departed: false, writes, written_to: 0, tasks, snapshot };
+        if let Some(sizes) = guessed_size {
+            connection.tasks.insert(disk.io.serial(), disk.io.spawn(check_size(disk.clone(), id, sizes)));
+        }
+        state.connections.insert(id, connection);
     });
+}
+
+async fn check_size(disk: Disk, id: ConnectionId, sizes: RangeInclusive<u64>) {
+    let found = query(&disk, &Query::Describe).await;
+    let fits = matches!(found, Some((_, Finding::Description(it))) if sizes.contains(&it.size_bytes));
+    disk.change(|state| {
+        let Some(connection) = state.connections.get_mut(&id) else { return };
+        match &mut connection.premise {
+            Premise::Holds { is_size_known, .. } if fits => *is_size_known = true,
+            premise => {
+                tracing::warn!(disk = disk.id().0, "a client was told an outdated size, and must open the disk again");
+                *premise = Premise::Broken;
+                for write in connection.writes.drain(..) {
+                    disk.io.reply(RequestId { connection: id, cookie: write.cookie }, Reply::Failed);
+                }
+            }
+        }
+    });
+    disk.touch(disk.id());
 }
 
 pub(crate) fn disconnect(disk: &Disk, id: ConnectionId) {
@@ -66,7 +96,7 @@ pub(crate) fn disconnect(disk: &Disk, id: ConnectionId) {
 
 pub(crate) fn handle(disk: &Disk, id: RequestId, request: Request) -> Option<ImageRead> {
     let state = &mut *disk.state();
-    let &Connection { access, ref snapshot, .. } = state.connections.get(&id.connection)?;
+    let &Connection { access, premise, ref snapshot, .. } = state.connections.get(&id.connection)?;
     if let Some(reader) = snapshot.clone() {
         spawn(disk, state, id, async move |disk| Some(snapshots::answer(disk, &reader, request).await));
         return None;
@@ -80,12 +110,20 @@ pub(crate) fn handle(disk: &Disk, id: RequestId, request: Request) -> Option<Ima
             disk.io.reply(id, Reply::Written);
             return None;
         }
+        Request::Flush if premise == Premise::Broken => {
+            disk.io.reply(id, Reply::Failed);
+            return None;
+        }
         Request::Flush => {
             answer(disk, state, id, Query::Flush, |switches| switches.durable_flush || switches.write_through);
             return None;
         }
         _ if matches!(access, Access::Token(_, Standing::Revoked)) => {
             disk.io.reply(id, Reply::Revoked);
+            return None;
+        }
+        _ if premise == Premise::Broken => {
+            disk.io.reply(id, Reply::Failed);
             return None;
         }
         Request::Read { offset, length } => return begin_read(disk, state, id, blocks_of(offset, length.into())),
@@ -140,13 +178,24 @@ fn spawn(disk: &Disk, state: &mut State, id: RequestId, work: impl AsyncFnOnce(&
     connection.tasks.insert(key, task);
 }
 
+/// D16. The work has learnt the head under which it was done, and so has broken a premise that doesn't hold there.
+fn on_premise(disk: &Disk, id: RequestId, work: impl Future<Output = Reply>) -> impl Future<Output = Reply> {
+    work.then(move |reply| {
+        let mut reply = Some(reply);
+        disk.until(move |state| match state.connections.get(&id.connection)?.premise {
+            Premise::Holds { is_size_known, .. } => reply.take_if(|_| is_size_known),
+            Premise::Broken => Some(Reply::Failed),
+        })
+    })
+}
+
 /// While the switches demand it, the answer waits for the query.
 fn answer(disk: &Disk, state: &mut State, id: RequestId, durable: Query, is_demanded: fn(Switches) -> bool) {
     if is_demanded(state.switches()) {
         spawn(disk, state, id, async move |disk| {
             let answered = async { query(disk, &durable).await.map_or(Reply::Failed, |_| Reply::Written) };
             let waived = disk.until(|state| (!is_demanded(state.switches())).then_some(Reply::Written));
-            Some(race(answered, waived).await)
+            Some(on_premise(disk, id, race(answered, waived)).await)
         });
     } else if state.connections.contains_key(&id.connection) {
         disk.io.reply(id, Reply::Written);
@@ -159,6 +208,8 @@ fn begin_read(disk: &Disk, state: &mut State, id: RequestId, range: BlockRange) 
         read_ahead::note_need(disk, owner, &range);
     }
     if let Some(owner) = state.owner.as_ref().filter(|owner| state.has_lease(disk, owner.head.epoch))
+        && !state.awaits_replacement()
+        && state.connections.get(&id.connection).is_some_and(Connection::may_be_served)
         && let Some(view) = owner.view().filter(|view| range.end <= view.description().blocks())
     {
         let in_log = owner.log.read(range.clone());
@@ -189,7 +240,9 @@ fn spawn_reading(disk: &Disk, state: &mut State, id: RequestId, work: impl Async
     spawn(disk, state, id, async move |disk| {
         let is_revoked =
             |state: &mut State| state.connections.get(&id.connection).is_some_and(|it| it.is(Standing::Revoked));
-        let reply = race(work(disk), disk.until(|state| is_revoked(state).then_some(Reply::Revoked))).await;
+        let reply =
+            race(on_premise(disk, id, work(disk)), disk.until(|state| is_revoked(state).then_some(Reply::Revoked)))
+                .await;
         Some(if is_revoked(&mut disk.state()) { Reply::Revoked } else { reply })
     });
 }
@@ -214,6 +267,7 @@ fn answer_if_unchanged(disk: &Disk, state: &mut State, id: RequestId, write: &Wr
             }
             write.leaves_unchanged(start, &blocks).then_some(())?;
         }
+        query(disk, &Query::Copies(range)).await?;
         let state = &mut *disk.state();
         let index = place(state)?;
         state.connections.get_mut(&id.connection)?.writes.remove(index);

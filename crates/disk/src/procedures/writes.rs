@@ -65,7 +65,7 @@ fn may_write(connection: &Connection) -> bool {
     if planted!(PlainNameWrites) && connection.token().is_none() {
         return true;
     }
-    connection.is(Standing::Current)
+    connection.is(Standing::Current) && connection.may_be_served()
 }
 
 fn admit(disk: &Disk, owner: &mut Owner, connection: &Connection) -> Result<(), Throttled> {

@@ -16,6 +16,7 @@ const SHORTEST_COPY_BYTES: u64 = 32 << 10;
 
 pub(crate) struct Connection {
     pub access: Access,
+    pub premise: Premise,
     /// Its client has said goodbye or hung up.
     pub has_departed: bool,
     /// In order of arrival (A4).
@@ -40,7 +41,20 @@ pub(crate) enum Access {
     Token(Token, Standing),
 }
 
+/// What its client was told in the handshake (D16).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Premise {
+    /// The content is that of this [`crate::Head::content_since`].
+    Holds { content_since: u32, is_size_known: bool },
+    /// For good. The connection stays open, since QEMU would connect again and go on.
+    Broken,
+}
+
 impl Connection {
+    pub fn may_be_served(&self) -> bool {
+        matches!(self.premise, Premise::Holds { is_size_known: true, .. })
+    }
+
     pub fn token(&self) -> Option<Token> {
         if let Access::Token(token, _) = self.access { Some(token) } else { None }
     }

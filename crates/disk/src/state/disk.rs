@@ -2,7 +2,7 @@
 
 use super::adopted::Stay;
 use super::boot::Boot;
-use super::connection::{Access, Connection};
+use super::connection::{Access, Connection, Premise};
 use super::mirror::{Mirror, Rescue, Sealed};
 use super::owner::{Owner, completed};
 use super::shared::{Session, Shared};
@@ -354,7 +354,12 @@ impl State {
         if planted!(ReadWithoutLease) {
             return owner.is_some();
         }
-        owner.is_some_and(|owner| owner.stream.has_lease(shared))
+        owner.is_some_and(|owner| owner.stream.has_lease_at(shared, shared.io.now()))
+    }
+
+    /// Whether this epoch has begun a reset or a revert that may yet be written. Its clients must see only one side of that.
+    pub fn awaits_replacement(&self) -> bool {
+        self.replacers > 0 && self.owner.as_ref().is_some_and(|owner| owner.head.is_just_cleared())
     }
 
     /// Whether the current attachment has a connection here.
@@ -415,6 +420,10 @@ impl State {
         }
         let mut torn = Vec::new();
         for (&id, connection) in &mut self.connections {
+            if matches!(connection.premise, Premise::Holds { content_since, .. } if content_since < head.content_since)
+            {
+                connection.premise = Premise::Broken;
+            }
             let Access::Token(token, standing @ (Standing::Current | Standing::Incoming)) = &mut connection.access
             else {
                 continue;

@@ -33,6 +33,8 @@ pub(crate) struct Owner {
     pub alterations: VecDeque<Alteration>,
     /// A reset or revert doesn't count yet, so nothing may be read (D12).
     pub is_replacing: bool,
+    /// A try at a change may be the last thing in the folder, where a reopen would find it (S10).
+    pub has_stray_change: bool,
     pub upkeep: Upkeep,
     /// The checkpoint for which S11 has last been carried out.
     pub swept: Option<Position>,
@@ -92,6 +94,7 @@ impl Owner {
             logged_at: Time::default(),
             alterations: VecDeque::new(),
             is_replacing: false,
+            has_stray_change: false,
             upkeep: Upkeep::Idle(None),
             swept: None,
             bases: BTreeMap::new(),
@@ -126,6 +129,7 @@ impl Owner {
 
     /// After the flush (S3).
     pub fn raise_mark(&mut self, shared: &Shared, mark: Mark) {
+        self.has_stray_change = false;
         self.log.forget(mark.through);
         self.marks.as_mut().expect("the writer began with the base").raise(mark);
         self.count(shared);

@@ -106,9 +106,9 @@ impl Stream {
         self.pending.iter().rev().find_map(|pending| pending.piece.get(addr))
     }
 
-    pub fn has_lease(&self, shared: &Shared) -> bool {
+    pub fn has_lease_at(&self, shared: &Shared, time: Time) -> bool {
         let is_leased = |follower: &Follower| {
-            follower.answer.is_some_and(|(_, term)| shared.link(follower.host).has_lease(shared.io.now(), term))
+            follower.answer.is_some_and(|(_, term)| shared.link(follower.host).has_lease(time, term))
         };
         if planted!(LeaseFromOnePeer) {
             return self.followers.iter().any(is_leased);

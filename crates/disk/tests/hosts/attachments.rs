@@ -290,3 +290,16 @@ fn a_write_through_that_a_destination_repeats_is_answered_only_once_it_is_on_the
     assert!(matches!(rig.run_until(|rig| rig.take_reply(repeated)), Reply::Written));
     assert_eq!(rig.at_home(disk, [0]), 1);
 }
+
+#[test]
+fn a_destinations_write_of_the_same_bytes_is_not_answered_on_a_dead_peers_lease() {
+    let mut rig = Rig::of(3);
+    let disk = rig.create();
+    let source = rig.attach(0, disk);
+    let (destination, _) = rig.attach_incoming(0, disk);
+    rig.run(1);
+    rig.write(source, 0, 4);
+    rig.cut_off([rig.peer(disk)]);
+    rig.write(destination, 0, 4);
+    assert!(rig.outlives_power_cut_and_reopen(disk, 4));
+}

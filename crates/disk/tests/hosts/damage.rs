@@ -86,7 +86,7 @@ pub fn with_snapshot() -> (Rig, DiskId, Client, Vec<FileName>) {
     rig.command(
         0,
         disk,
-        Command::Alter { change: Change::Snapshot { name: "then".into(), id: 1, unix_seconds: 0 }, seen: 0 },
+        Command::Alter { change: Change::Snapshot { name: "then".into(), id: 1, unix_seconds: 0 }, seen: 1 },
     )
     .unwrap();
     let files = rig.array.files(Folder::Disk(disk));
@@ -96,7 +96,7 @@ pub fn with_snapshot() -> (Rig, DiskId, Client, Vec<FileName>) {
     rig.command(
         0,
         disk,
-        Command::Alter { change: Change::Snapshot { name: "now".into(), id: 2, unix_seconds: 0 }, seen: 0 },
+        Command::Alter { change: Change::Snapshot { name: "now".into(), id: 2, unix_seconds: 0 }, seen: 1 },
     )
     .unwrap();
     (rig, disk, client, files)

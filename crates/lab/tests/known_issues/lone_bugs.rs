@@ -23,7 +23,7 @@ scripts! {
     crowd_of_guests_is_hung_up_on, [], Open("honest clients that were hung up on");
     interrupted_clone_pins_template, [], Fixed;
     torn_batch_stops_cleaning_for_good, [], Open("after three looks for neglected disks, 1");
-    destination_is_answered_without_peer, [], Open("a write that was sent after the peer's");
+    destination_is_answered_without_peer, [], Fixed;
     fence_passes_writing_host_on_slow_array, [Fuse], Open("the fence succeeded, although host-0's");
     lost_image_ruins_whole_plain_clone, [], Open("the volume has every block, but the disk");
     old_array_frees_pruned_names, [], Open("vm1 was given to a new disk without");

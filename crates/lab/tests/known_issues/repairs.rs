@@ -3,7 +3,7 @@
 use super::*;
 
 scripts! {
-    failed_revert_discards_disk_later, [LoopDevices], Open("these disks lost their drained content");
+    failed_revert_discards_disk_later, [LoopDevices], Fixed;
     refused_rollback_discards_first_disk, [], Fixed;
     revert_to_damaged_image_discards_disk, [], Fixed;
     damaged_rescue_beats_sound_one, [], Fixed;

@@ -10,8 +10,8 @@ scripts! {
     working_peer_without_etcd_is_dropped, [Namespaces], Open("s after its peer has lost etcd, the");
     refused_rename_hangs_guest, [Root], Open("no holder is lost, but the guest hangs");
     crashed_lone_host_needs_reopen, [], Open("after one crash the disk is");
-    durable_flush_waits_for_fence, [], Open("durable flush can't be switched on after a");
-    export_waits_for_fence, [], Open("after a failover, disk export ends with");
+    durable_flush_waits_for_fence, [], Fixed;
+    export_waits_for_fence, [], Fixed;
     cut_off_owner_drops_its_peer, [Namespaces], Open("after a partition and one crash the disk");
     reopen_waits_for_fence, [], Open("the reopen fails");
 }

@@ -335,7 +335,8 @@ impl<A> Site<A> {
     }
 
     pub fn connect(&mut self, to: Incarnation, disk: DiskId, connection: ConnectionId, head: Head) {
-        let export = blockpool_disk::Export { disk, head, token: Some(Token(connection.0)), snapshot: None };
+        let export =
+            blockpool_disk::Export { disk, head, token: Some(Token(connection.0)), snapshot: None, guessed_size: None };
         self.tell(to, Input::Connect { connection, export: Export::Disk(Box::new(export)) });
     }
 

@@ -5,6 +5,7 @@ use super::disk::{Source, StoredDisk, Tolerance};
 use crate::commands::Bars;
 use anyhow::{Result, bail};
 use blockpool_block::{Block, BlockRange};
+use blockpool_disk::Command;
 use std::fmt;
 
 #[derive(Clone, Copy)]
@@ -32,7 +33,8 @@ impl Moment<'_> {
     pub(super) async fn open(self) -> Result<StoredDisk> {
         let disk = self.open_as_it_is().await?;
         let (Source::Cluster(operator), true) = (self.source, disk.is_open()) else { return Ok(disk) };
-        operator.drain_disk(&operator.disk(self.name).await?).await?;
+        let record = operator.disk(self.name).await?;
+        operator.make_durable(&record, Command::Flush, &operator.head(&record).await?).await?;
         self.open_as_it_is().await
     }
 

@@ -50,7 +50,8 @@ impl World {
     pub fn connect(&mut self, guest: usize) -> Option<ConnectionId> {
         let Guest { subject, host, role, ref head, .. } = self.guests[guest];
         let (subject, host) = (&self.subjects[subject], self.nodes[host].id);
-        let export = Export { disk: subject.id, head: head.clone(), token: role.token(), snapshot: None };
+        let export =
+            Export { disk: subject.id, head: head.clone(), token: role.token(), snapshot: None, guessed_size: None };
         self.process(host)?;
         let connection = ConnectionId(self.serial());
         self.trace(|| format!("guest {guest} opens {connection:?}"));
@@ -168,6 +169,7 @@ impl World {
         let (subject, role) = (self.guests[guest].subject, self.guests[guest].role);
         match reply {
             Reply::Revoked if !matches!(asked, Asked::Forbidden) => self.check_revoked(guest)?,
+            Reply::Failed if self.is_content_replaced(guest) => self.count("request for replaced content"),
             Reply::Failed => self.check_failed(subject, asked_at)?,
             _ => {}
         }
@@ -231,6 +233,12 @@ impl World {
             }
         };
         Verdict::VmDetached.unless(!is_rightful, || format!("{role:?} is refused"))
+    }
+
+    /// D16.
+    fn is_content_replaced(&self, guest: usize) -> bool {
+        let Guest { subject, ref head, .. } = self.guests[guest];
+        self.head(subject).is_some_and(|now| now.content_since > head.content_since)
     }
 
     fn check_failed(&mut self, subject: usize, asked_at: Time) -> Checked {

@@ -223,7 +223,8 @@ impl World {
         let (name, floor) = (self.serial().to_string(), self.subjects[subject].history.floor(self.now));
         let change = Change::Snapshot { name: name.clone(), id: 0, unix_seconds: 0 };
         if self.subjects[subject].snapshots.len() < 3 {
-            self.order(subject, host, Command::Alter { change, seen: 0 }, move |world, _| {
+            let seen = self.head(subject).map_or(0, |head| head.attachments_since);
+            self.order(subject, host, Command::Alter { change, seen }, move |world, _| {
                 world.check_new_snapshot(subject, name, &floor)
             });
         }
