@@ -8,6 +8,8 @@ use std::sync::Arc;
 /// An image's or a disk's volume has the image's or the disk's name.
 pub type VolumeName = Arc<str>;
 
+/// QEMU shows a guest whole sectors, so the guest of any other disk could not write its last one, where a GPT's copy goes.
+pub const SECTOR_BYTES: u64 = 512;
 /// The names of the volumes that blockpool makes for itself begin with this.
 pub const OWN_VOLUME_PREFIX: &str = "_blockpool-";
 

@@ -19,7 +19,7 @@ use crate::settings::Settings;
 use crate::snapshot::Snapshot;
 use crate::upkeep::{Chore, Job, Prepared, Ticket, is_cleaning_due, merge};
 use crate::view::{State, View};
-use blockpool_block::{DiskId, Folder, Set};
+use blockpool_block::{DiskId, Folder, SECTOR_BYTES, Set};
 use std::sync::{Arc, Weak};
 
 /// Makes the draft folder and its first checkpoint. Publish it with a head whose base is the result.
@@ -158,7 +158,8 @@ impl Writer {
             }
             Change::Reset { origin } => {
                 let mut description = Description { origin: origin.clone(), ..self.view.description().clone() };
-                description.grow(origin.as_ref().map_or(0, |image| image.volume.size_bytes));
+                description
+                    .grow(origin.as_ref().map_or(0, |image| image.volume.size_bytes.next_multiple_of(SECTOR_BYTES)));
                 Checkpoint::empty(description)
             }
         };

@@ -100,21 +100,43 @@ impl Operator {
 
     /// For disks whose records may be old, and that no host can describe. Their folders alone can (S10).
     pub(super) async fn ensure_no_folder_needs(&self, disks: &[DiskRecord], image: &Image) -> Result<()> {
-        let needs_it = async |disk: &DiskRecord| {
-            let head = self.heads_of(disk.id).await?.on_array.filter(|head| head.tenure != Tenure::Deleted);
-            let Some(head) = head else { return Ok(false) };
-            let view = open_at_end(&self.array, disk.id, &head).await?;
-            anyhow::Ok(view.description().images().any(|its| its.id == image.id))
-        };
         let check = async |disk: &DiskRecord| {
-            let (name, image) = (&disk.name, &image.volume);
+            let (name, id, image) = (&disk.name, image.id, &image.volume);
             let unknown =
                 || format!("can't tell whether disk {name} needs image {image}; reopen or delete that disk first");
-            let is_needed = needs_it(disk).await.with_context(unknown)?;
+            let is_needed = self.images_in_folder(disk).await.with_context(unknown)?.iter().any(|it| it.id == id);
             ensure!(!is_needed, "image {image} is in use by disk {name} or one of its snapshots; delete that first");
             Ok(())
         };
         stream::iter(Vec::from_iter(disks.iter().map(check))).buffered(LOOKS_AT_ONCE).try_collect().await
+    }
+
+    /// An image that had lost its manifest at a recovery has no name. Gives each disk that needs one, also if only for a
+    /// snapshot, with that image.
+    pub(super) async fn users_of_nameless_images(&self) -> Result<Vec<(DiskRecord, Image)>> {
+        let names = self.etcd.names().await?;
+        let named = BTreeSet::from_iter(names.iter().filter_map(|it| match &it.named {
+            Named::Image(image) => Some(image.id),
+            _ => None,
+        }));
+        let mut users = Vec::new();
+        for name in names {
+            let Named::Disk(disk) = name.named else { continue };
+            let mut images = Vec::from_iter(disk.origin.clone());
+            // A record has only the ids of the others.
+            if disk.holds.iter().any(|hold| matches!(hold, Hold::Folder(id) if !named.contains(id))) {
+                let unknown = || format!("can't tell which images disk {} needs; reopen or delete it first", disk.name);
+                images = self.images_in_folder(&disk).await.with_context(unknown)?;
+            }
+            users.extend(images.into_iter().filter(|it| !named.contains(&it.id)).map(|image| (disk.clone(), image)));
+        }
+        Ok(users)
+    }
+
+    async fn images_in_folder(&self, disk: &DiskRecord) -> Result<Vec<Image>> {
+        let head = self.heads_of(disk.id).await?.on_array.filter(|head| head.tenure != Tenure::Deleted);
+        let Some(head) = head else { return Ok(Vec::new()) };
+        Ok(open_at_end(&self.array, disk.id, &head).await?.description().images().cloned().collect())
     }
 }
 

@@ -29,11 +29,11 @@ scripts! {
     old_array_frees_pruned_names, [], Open("vm1 was given to a new disk without");
     power_cut_in_checkpoint_fails_check, [Fuse], Open("the array has lost nothing, but the check");
     recover_warns_of_deleted_image, [], Open("has no usable manifest");
-    adoption_takes_snapshots_image, [], Open("deleted; wrong bytes in the snapshot");
-    array_crash_empties_released_volume, [Fuse], Open("the release succeeded and the disk is gone");
-    array_crash_publishes_hollow_image, [Fuse], Open("the image was made without an error, and");
+    adoption_takes_snapshots_image, [], Fixed;
+    array_crash_empties_released_volume, [Fuse], Fixed;
+    array_crash_publishes_hollow_image, [Fuse], Fixed;
     partial_write_holds_up_later_writes, [Fuse], Open("a write of a whole block has waited for 20");
-    reset_leaves_half_a_sector, [], Open("bytes, and its guest can't write the last");
+    reset_leaves_half_a_sector, [], Fixed;
     rotten_image_blocks_every_restore, [], Open("a sound backup can't be restored");
     #[ignore = "needs the programs of 0.2.0"]
     slow_copy_of_old_version_restores_mix, [], Open("the export succeeded; it lacks");

@@ -1,15 +1,17 @@
 //! Making and reading a disk's folder without a host.
 
+mod filling;
 mod image;
 mod making;
 mod reading;
 mod storage;
 
+pub(super) use filling::{Filling, runs_of};
 pub(super) use image::CheckedImage;
 pub(super) use making::{NewFolder, make_folder};
 pub(super) use reading::{
     Blocks, Pieces, Reader, compare_home, copy_to_volume, open_at_end, open_closed, open_snapshot, own_first_block,
-    page_cache, runs_of, store_blocks, unreadable_in_image,
+    page_cache, unreadable_in_image,
 };
 pub(super) use storage::{Backup, Storage};
 

@@ -1,6 +1,7 @@
 //! A disk's content from its first block to its last, each block checked (D1).
 
 use super::BLOCK;
+use super::filling::Filling;
 use super::image::{CheckedImage, PAGES_AT_ONCE};
 use super::storage::Storage;
 use anyhow::{Result, bail, ensure};
@@ -9,17 +10,12 @@ use blockpool_block::{Block, BlockAddr, BlockRange, DiskId, Volume};
 use blockpool_disk::{Head, Tenure};
 use blockpool_pool::index::ENTRIES;
 use blockpool_store::{self as store, Content, Export, PageCache, Piece, Purpose, View};
-use bytes::Bytes;
 use futures::future::join_all;
-use futures::{TryStreamExt, stream};
 use indicatif::ProgressBar;
 use std::collections::VecDeque;
 
 /// A command reads the map in order, so it needs few pages twice.
 const PAGE_CACHE_BYTES: usize = 16 << 20;
-/// 1 MiB.
-const BLOCKS_PER_WRITE: usize = 256;
-const WRITES_AT_ONCE: usize = 16;
 
 /// In order. Only zeros and errors span more than one block.
 pub type Blocks = Vec<(BlockRange, store::Result<Block>)>;
@@ -86,30 +82,16 @@ pub async fn unreadable_in_image(storage: &Storage, view: &View, bad: &[BlockRan
 pub async fn copy_to_volume(array: &Array, view: &View, volume: &Volume, bar: &ProgressBar) -> Result<()> {
     let storage = Storage::of(array);
     let image = CheckedImage::open_if_any(&storage, view.description().origin.as_ref()).await?;
-    let mut reader = Reader::new(&storage, Export::new(view), image);
+    let (mut reader, filling) = (Reader::new(&storage, Export::new(view), image), Filling::of(array, volume));
     while let Some(blocks) = reader.next().await {
         blocks.last().inspect(|(range, _)| bar.set_position(range.end * BLOCK));
         let sound = blocks.into_iter().map(|(range, block)| match block {
             Ok(block) => Ok((range, block)),
             Err(error) => bail!("byte {} can't be read: {error}", range.start * BLOCK),
         });
-        store_blocks(array, volume, sound.collect::<Result<_>>()?).await?;
+        filling.store_blocks(sound.collect::<Result<_>>()?).await?;
     }
-    Ok(array.sync(volume).await?)
-}
-
-/// Leaves the zeros out, and flushes nothing.
-pub async fn store_blocks(array: &Array, volume: &Volume, blocks: Vec<(BlockRange, Block)>) -> Result<()> {
-    let writes = stream::iter(runs_of(blocks).into_iter().map(Ok));
-    Ok(writes.try_for_each_concurrent(WRITES_AT_ONCE, |(offset, bytes)| array.store(volume, offset, bytes)).await?)
-}
-
-/// The offsets and the bytes of all that isn't zeros.
-pub fn runs_of(mut blocks: Vec<(BlockRange, Block)>) -> Vec<(u64, Bytes)> {
-    blocks.retain(|(_, block)| !block.is_zero());
-    let runs = blocks.chunk_by(|a, b| a.0.end == b.0.start).flat_map(|run| run.chunks(BLOCKS_PER_WRITE));
-    let bytes = |run: &[(_, Block)]| run.iter().map(|(_, block)| &block[..]).collect::<Vec<_>>().concat().into();
-    runs.map(|run| (run[0].0.start * BLOCK, bytes(run))).collect()
+    filling.prove().await
 }
 
 /// A disk's own blocks, as [`Export`] gives them.

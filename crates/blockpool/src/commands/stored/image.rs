@@ -7,7 +7,7 @@ use super::disk::{Source, Tolerance};
 use super::moment::{Moment, Overtaken};
 use crate::commands::Operator;
 use crate::commands::disk_names::Heir;
-use crate::commands::folders::store_blocks;
+use crate::commands::folders::Filling;
 use crate::commands::limits::check_name;
 use anyhow::{Context, Result, bail};
 use blockpool_block::{Block, BlockRange, DiskRecord, Fingerprint, Volume};
@@ -91,18 +91,18 @@ impl Operator {
         let volume = self.claims().make_unfilled(claimed, disk.description.size_bytes).await?;
         let (sender, pieces) = mpsc::channel(QUEUED_PIECES);
         let fill = async {
-            let (mut sender, mut pages) = (sender, Pages::default());
+            let (mut sender, mut pages, filling) = (sender, Pages::default(), Filling::of(&self.array, &volume));
             let take = async |blocks: Vec<(BlockRange, Block)>| {
                 for piece in pages.add(&blocks) {
                     sender.send(piece).await?;
                 }
-                store_blocks(&self.array, &volume, blocks).await
+                filling.store_blocks(blocks).await
             };
             moment.read(&disk, "copying", take).await?;
             if let Some(piece) = pages.finish() {
                 sender.send(piece).await?;
             }
-            Ok(())
+            filling.prove().await
         };
         let (digest, ()) = tokio::try_join!(self.write_index(&volume, pieces.map(Ok)), fill)?;
         self.claims().finish_filling(&volume).await.map(|()| (volume, digest))
