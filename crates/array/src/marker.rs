@@ -119,6 +119,28 @@ pub(crate) fn check(place: &str, found: Option<ClusterId>, wanted: Option<Cluste
     }))
 }
 
+/// Who uses the array.
+#[derive(Clone, Copy)]
+pub(crate) enum Role {
+    Daemon,
+    Command,
+}
+
+impl Role {
+    pub fn of<Host>(host: &Option<Host>) -> Role {
+        if host.is_some() { Role::Daemon } else { Role::Command }
+    }
+
+    /// A marker that a later cluster has replaced never comes back, so a command doesn't wait for it. A daemon's requests do
+    /// wait until it has left, since its guests must get no errors.
+    pub fn once_cluster_has_ended(self, no_marker: Error) -> Error {
+        match self {
+            Role::Daemon => no_marker,
+            Role::Command => Error::Failed(no_marker.to_string()),
+        }
+    }
+}
+
 /// One line of JSON.
 pub(crate) fn to_versioned(content: impl Serialize) -> Vec<u8> {
     line_of(FORMAT_VERSION, content)

@@ -16,6 +16,9 @@ const MAX_EXCHANGES: usize = 512;
 /// When all places are taken, a newcomer waits until the oldest exchange has had this long. An honest crowd has moved
 /// on by then. Otherwise there is a flood, and newcomers stop waiting: the kernel's backlog would fill, and drop callers.
 const TIME_WHEN_FULL: Duration = Duration::from_millis(500);
+/// A Unix socket's backlog makes callers wait, and drops none. So there it takes this long to be taken for a flood,
+/// which a VM on a machine that is short of CPU doesn't need. QEMU doesn't start if it is hung up on.
+const TIME_BEFORE_LOCAL_FLOOD: Duration = Duration::from_secs(5);
 /// A flood is over once nobody has had to give way for this long.
 const FLOOD_ENDS_AFTER: Duration = Duration::from_secs(1);
 /// A machine with more places than this gives way before any other.
@@ -46,7 +49,16 @@ impl Address for tokio::net::unix::SocketAddr {
 
 /// What a caller has sent so far. Its exchange tells the acceptor.
 #[derive(Clone, Default)]
-pub struct Heard(Arc<Mutex<Said>>);
+pub struct Heard(Arc<(Mutex<Said>, Mutex<Lookup>)>);
+
+/// The first export that a caller names. The time that the host takes to find it is not held against the caller.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Lookup {
+    #[default]
+    NotAsked,
+    UnderWay,
+    Ended(Instant),
+}
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Said {
@@ -70,8 +82,26 @@ impl Heard {
         Ok(())
     }
 
+    pub async fn while_looking_up<T>(&self, lookup: impl Future<Output = T>) -> T {
+        self.advance(Lookup::NotAsked, Lookup::UnderWay);
+        let found = lookup.await;
+        self.advance(Lookup::UnderWay, Lookup::Ended(Instant::now()));
+        found
+    }
+
+    fn advance(&self, from: Lookup, to: Lookup) {
+        let mut lookup = self.lookup();
+        if *lookup == from {
+            *lookup = to;
+        }
+    }
+
     fn said(&self) -> MutexGuard<'_, Said> {
-        self.0.lock().expect("not poisoned")
+        self.0.0.lock().expect("not poisoned")
+    }
+
+    fn lookup(&self) -> MutexGuard<'_, Lookup> {
+        self.0.1.lock().expect("not poisoned")
     }
 }
 
@@ -80,6 +110,31 @@ struct Running {
     machine: Option<IpAddr>,
     heard: Heard,
     task: JoinHandle<()>,
+}
+
+impl Running {
+    /// None while it is the caller who waits.
+    fn keeps_host_waiting_since(&self) -> Option<Instant> {
+        match *self.heard.lookup() {
+            Lookup::NotAsked => Some(self.began),
+            Lookup::UnderWay => None,
+            Lookup::Ended(at) => Some(at),
+        }
+    }
+}
+
+/// Waits until a place is free, or else gives the first caller that has kept the host waiting for so long.
+async fn first_to_dawdle(running: &VecDeque<Running>, places: &Semaphore, patience: Duration) -> Option<usize> {
+    while places.available_permits() == 0 {
+        let waits = running.iter().enumerate().filter_map(|(index, it)| Some((it.keeps_host_waiting_since()?, index)));
+        let since = match waits.min() {
+            Some((since, index)) if since.elapsed() >= patience => return Some(index),
+            Some((since, _)) => since,
+            None => Instant::now(),
+        };
+        let _ = timeout_at(since + patience, places.acquire()).await;
+    }
+    None
 }
 
 /// Runs `exchange`, a handshake or a whole request, on each connection for up to `time_limit`.
@@ -104,17 +159,20 @@ pub async fn accept_forever<S, A: Address, Accept, Exchange>(
         };
         running.retain(|exchange| !exchange.task.is_finished());
         let (machine, heard) = (from.machine(), Heard::default());
-        // A Unix socket's backlog makes callers wait, and drops none.
-        let must_hurry = machine.is_some() && Instant::now() < flooded_until;
-        if let Some(oldest) = running.front().filter(|_| !must_hurry) {
-            let _ = timeout_at(oldest.began + TIME_WHEN_FULL, places.acquire()).await;
-        }
-        if places.available_permits() == 0 {
-            let known = known.lock().expect("not poisoned");
-            let callers = running.iter().map(|other| (other.machine, *other.heard.said()));
-            if let Some(loser) = running.remove(stranger_who_gives_way(&Vec::from_iter(callers), &known)) {
-                loser.task.abort();
+        let is_flooded = Instant::now() < flooded_until;
+        let loser = if machine.is_none() {
+            first_to_dawdle(&running, &places, if is_flooded { TIME_WHEN_FULL } else { TIME_BEFORE_LOCAL_FLOOD }).await
+        } else {
+            if let Some(oldest) = running.front().filter(|_| !is_flooded) {
+                let _ = timeout_at(oldest.began + TIME_WHEN_FULL, places.acquire()).await;
             }
+            (places.available_permits() == 0).then(|| {
+                let callers = running.iter().map(|other| (other.machine, *other.heard.said()));
+                stranger_who_gives_way(&Vec::from_iter(callers), &known.lock().expect("not poisoned"))
+            })
+        };
+        if let Some(loser) = loser.and_then(|index| running.remove(index)) {
+            loser.task.abort();
             flooded_until = Instant::now() + FLOOD_ENDS_AFTER;
         }
         let place = places.clone().acquire_owned().await.expect("the semaphore is never closed");

@@ -41,6 +41,7 @@ pub struct Handshakes {
     pub users: Users,
     /// That of the client which this copy serves.
     pub process: Option<Process>,
+    pub heard: Heard,
     /// Told when an operator asks the host to leave.
     pub evacuation: Arc<Notify>,
     pub background: Handle,
@@ -188,7 +189,7 @@ impl Handshakes {
     }
 
     async fn greet_tcp_client(
-        self,
+        mut self,
         mut socket: TcpStream,
         heard: Heard,
         tls: Option<Arc<ServerConfig>>,
@@ -198,6 +199,7 @@ impl Handshakes {
         let Some(tls) = tls else { return self.greet_client(socket, heard).await };
         let mut handshake = Handshake::greet(&mut socket).await?;
         heard.note();
+        self.heard = heard;
         match handshake.negotiate(&mut socket, &mut self.clone(), Tls::Required).await? {
             Outcome::StartTls => {
                 let stream = TlsStream::from(blockpool_cluster::tls::accept(tls, socket).await?);
@@ -214,7 +216,24 @@ impl Handshakes {
     async fn greet_client(self, mut stream: impl ClientStream, heard: Heard) -> io::Result<()> {
         let handshake = Handshake::greet(&mut stream).await?;
         heard.note();
-        self.negotiate(handshake, stream, None).await
+        Handshakes { heard, ..self }.negotiate(handshake, stream, None).await
+    }
+
+    async fn look_up(&mut self, name: &str) -> Result<(ExportInfo, Opened), String> {
+        if name.contains('/') && !name.contains('@') {
+            Box::pin(self.remember_reader(name)).await?;
+        }
+        let (info, mut opened) = self.catalog.open(name).await?;
+        if let Some(home) = opened.home() {
+            opened.home_lock = Some(self.home_locks.take(home).await?);
+        }
+        let (process, token) = (self.process, opened.access.token());
+        if let Some(disk) = opened.disk() {
+            let note = Note { process, export: name.into(), disk, token, home: opened.home().cloned() };
+            let visit = Box::pin(self.users.admit(note)).await;
+            opened.visit = Some(visit.map_err(|why| self.catalog.log_refusal(&opened.name, why))?);
+        }
+        Ok((info, opened))
     }
 
     /// A client has a pass if it has started TLS.
@@ -253,20 +272,8 @@ impl Exports for Handshakes {
     }
 
     async fn open(&mut self, name: &str) -> Result<(ExportInfo, Opened), String> {
-        if name.contains('/') && !name.contains('@') {
-            Box::pin(self.remember_reader(name)).await?;
-        }
-        let (info, mut opened) = self.catalog.open(name).await?;
-        if let Some(home) = opened.home() {
-            opened.home_lock = Some(self.home_locks.take(home).await?);
-        }
-        let (process, token) = (self.process, opened.access.token());
-        if let Some(disk) = opened.disk() {
-            let note = Note { process, export: name.into(), disk, token, home: opened.home().cloned() };
-            let visit = Box::pin(self.users.admit(note)).await;
-            opened.visit = Some(visit.map_err(|why| self.catalog.log_refusal(&opened.name, why))?);
-        }
-        Ok((info, opened))
+        // Without the box, the future would have room for the lookup twice.
+        self.heard.clone().while_looking_up(Box::pin(self.look_up(name))).await
     }
 }
 

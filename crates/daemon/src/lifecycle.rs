@@ -109,6 +109,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
         home_locks,
         users,
         process: None,
+        heard: Default::default(),
         evacuation: evacuation.clone(),
         background: Handle::current(),
         gate: gate.clone(),

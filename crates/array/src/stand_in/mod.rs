@@ -22,12 +22,19 @@ pub(crate) struct StandIn {
     cluster: std::sync::Mutex<Option<ClusterId>>,
     /// One for writes and one for all else, so that a batch holds up neither a read nor a head.
     folder_links: [tokio::sync::Mutex<Option<FolderLink>>; 2],
+    role: marker::Role,
 }
 
 impl StandIn {
-    pub fn new(address: &str, cluster: Option<ClusterId>) -> StandIn {
+    pub fn new(address: &str, cluster: Option<ClusterId>, role: marker::Role) -> StandIn {
         let connections = Arc::new(Connections::new(address));
-        StandIn { connections, address: address.into(), cluster: cluster.into(), folder_links: Default::default() }
+        StandIn {
+            connections,
+            address: address.into(),
+            cluster: cluster.into(),
+            folder_links: Default::default(),
+            role,
+        }
     }
 
     pub fn expect_cluster(&self, cluster: ClusterId) {
@@ -327,8 +334,11 @@ impl StandIn {
     async fn find(&self) -> Result<Fresh, Error> {
         let mut negotiation = self.connections.negotiate().await?;
         let found = read_marker(&mut negotiation).await?;
-        marker::check(&self.address, found, *self.cluster.lock().expect("not poisoned"))?;
-        Ok(negotiation)
+        let ours = *self.cluster.lock().expect("not poisoned");
+        match marker::check(&self.address, found, ours) {
+            Err(error) if found.and(ours).is_some() => Err(self.role.once_cluster_has_ended(error)),
+            checked => checked.map(|()| negotiation),
+        }
     }
 }
 

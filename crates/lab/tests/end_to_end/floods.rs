@@ -103,6 +103,31 @@ fn strangers_who_never_finish_are_bounded_on_every_listener() {
     });
 }
 
+/// Each handshake waits for etcd, as during an election, so more are under way than have places.
+#[test]
+fn no_vm_of_a_crowd_is_hung_up_on_while_the_host_is_slow_to_find_its_disk() {
+    const VMS: usize = 600;
+    const PLACES: usize = 512;
+    let cluster = small_cluster();
+    cluster.import("golden", &[7; 4096]);
+    let (socket, greeted) = (cluster.socket(0), AtomicUsize::new(0));
+    cluster.pause(Node::Etcd(0));
+    std::thread::scope(|scope| {
+        for _ in 0..VMS {
+            scope.spawn(|| {
+                let mut vm = nbd::Client::negotiating(&socket);
+                greeted.fetch_add(1, Ordering::Relaxed);
+                vm.go(b"golden").unwrap();
+                assert_eq!(vm.read(0, 4096), [7; 4096]);
+            });
+        }
+        wait_until("all places are taken", || greeted.load(Ordering::Relaxed) >= PLACES);
+        // The length of the fault, which is more than any caller may dawdle for.
+        std::thread::sleep(std::time::Duration::from_secs(6));
+        cluster.resume(Node::Etcd(0));
+    });
+}
+
 #[test]
 fn silent_strangers_who_always_call_again_do_not_keep_the_operator_out() {
     // Enough to fill the daemon's places, and most of the kernel's backlog.

@@ -11,7 +11,7 @@ scripts! {
     backup_hangs_while_etcd_is_down, [], Open("with etcd down, the backup's read gives");
     lost_last_segment_blocks_reopen, [], Fixed;
     lost_path_pins_durable_flush_vm, [Qemu, Fuse], Open("the migration has not ended after a minute");
-    overtaken_recover_never_ends, [], Open("looks at the marker still runs 60 s after");
+    overtaken_recover_never_ends, [], Fixed;
     lone_host_cannot_reopen_plain_disk, [], Open("the reopen fails");
     lost_index_hangs_all_clones, [], Open("a clone's first read, after 60 s");
     restored_array_lacks_session_to_fence, [], Open("the disk can't be reopened although its");
@@ -20,7 +20,7 @@ scripts! {
     readers_of_closed_disks_flood_etcd, [], Open("requests to etcd, and");
     second_restore_in_place_is_refused, [], Fixed;
     sound_compressed_images_are_refused, [], Fixed;
-    crowd_of_guests_is_hung_up_on, [], Open("honest clients that were hung up on");
+    crowd_of_guests_is_hung_up_on, [], Fixed;
     interrupted_clone_pins_template, [], Fixed;
     torn_batch_stops_cleaning_for_good, [], Open("after three looks for neglected disks, 1");
     destination_is_answered_without_peer, [], Fixed;
@@ -28,7 +28,7 @@ scripts! {
     lost_image_ruins_whole_plain_clone, [], Open("the volume has every block, but the disk");
     old_array_frees_pruned_names, [], Open("vm1 was given to a new disk without");
     power_cut_in_checkpoint_fails_check, [Fuse], Open("the array has lost nothing, but the check");
-    recover_warns_of_deleted_image, [], Open("has no usable manifest");
+    recover_warns_of_deleted_image, [], Fixed;
     adoption_takes_snapshots_image, [], Fixed;
     array_crash_empties_released_volume, [Fuse], Fixed;
     array_crash_publishes_hollow_image, [Fuse], Fixed;

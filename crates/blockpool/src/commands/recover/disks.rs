@@ -96,6 +96,20 @@ impl Disks {
         })
     }
 
+    /// By the disks' folders, since their manifests don't follow resets and snapshots (D15).
+    pub fn nameless_images(&self, images: &[Image]) -> impl Iterator<Item = String> {
+        let is_nameless = |id| images.iter().all(|it| it.id != id);
+        self.0.iter().filter_map(move |Disk { record, .. }| match &record.origin {
+            Some(origin) if is_nameless(origin.id) => {
+                Some(format!("{}: its image {} has no usable manifest", record.name, origin.volume))
+            }
+            _ if record.images().any(is_nameless) => {
+                Some(format!("{}: the image of one of its snapshots has no usable manifest", record.name))
+            }
+            _ => None,
+        })
+    }
+
     pub fn summary(&self) -> String {
         let waiting = self.0.iter().filter(|disk| matches!(disk.state, State::Awaited | State::Orphaned));
         match &Vec::from_iter(waiting.map(|disk| &*disk.record.name))[..] {

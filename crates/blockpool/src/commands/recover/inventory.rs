@@ -184,11 +184,6 @@ pub async fn disk_folders(array: &Array) -> Result<Vec<DiskId>> {
 
 impl Inventory {
     fn note_what_lacks_a_manifest(&mut self, folders: &[DiskId]) {
-        for DiskRecord { name, origin, .. } in &self.disks {
-            if let Some(origin) = origin.as_ref().filter(|origin| self.images.iter().all(|it| it.id != origin.id)) {
-                self.problems.push(format!("{name}: its image {} has no usable manifest", origin.volume));
-            }
-        }
         let named = BTreeSet::from_iter(self.disks.iter().map(|disk| disk.id));
         for DiskId(id) in folders.iter().filter(|folder| !named.contains(folder)) {
             self.problems.push(format!("no usable manifest names the folder {DISKS_FOLDER}/{id:016x}; it is kept"));
