@@ -3,7 +3,7 @@
 use super::Operator;
 use super::attach::IfAttached;
 use super::limits::{SECTOR_BYTES, check_size};
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_block::Volume;
 use blockpool_cluster::etcd::LiveHost;
 use blockpool_cluster::links::HostClient;
@@ -24,7 +24,14 @@ impl Operator {
     pub async fn resize_disk(&self, name: &str, size_bytes: u64) -> Result<u64> {
         check_size(size_bytes)?;
         let (disk, size_bytes) = (self.disk(name).await?, size_bytes.next_multiple_of(SECTOR_BYTES));
-        let (change, (_, description)) = (Change::Grow { size_bytes }, self.look_up(&disk).await?);
+        let (change, (head, description)) = (Change::Grow { size_bytes }, self.look_up(&disk).await?);
+        // The host refuses too, but only after a plain disk's volume has grown.
+        if let Some(token) = head.attachments.incoming.map(|incoming| incoming.token) {
+            bail!(
+                "disk {name} is being migrated, and the destination would keep its old size; wait for that, or if the \
+                 migration is over, end its destination and run `blockpool disk detach {name} {token}`"
+            );
+        }
         let grow = async {
             description.check_change(&change)?;
             match &description.home {

@@ -3,8 +3,10 @@
 use super::Operator;
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::{AttachmentChange, Standing, Token};
+use blockpool_cluster::etcd::Named;
 use blockpool_disk::{Command, CommandError, Head, MarkChange, VmMarks};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
@@ -80,6 +82,24 @@ impl Operator {
             self.change_by_head(disk, plan).await?;
         }
         Ok(current.map(|current| current.token))
+    }
+
+    /// A number that changes whenever one of these names gets another writer, or other content in one step. 0 for none.
+    pub(crate) async fn version_of(&self, names: &BTreeSet<&str>) -> Result<u64> {
+        let mut version = 0;
+        for name in names {
+            let facts = match self.find_name(name).await?.map(|name| name.named) {
+                Some(Named::Disk(record)) => {
+                    let head = self.head(&record).await?;
+                    [record.id.0, head.content_since.into(), head.attachments.last_writer.map_or(0, |token| token.0)]
+                }
+                Some(Named::Image(image)) => [image.id.0, 0, 0],
+                _ => [0; 3],
+            };
+            let hash = blake3::hash(facts.map(u64::to_le_bytes).as_flattened());
+            version ^= u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]);
+        }
+        Ok(version)
     }
 
     async fn change_by_head(

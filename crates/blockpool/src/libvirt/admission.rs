@@ -1,29 +1,43 @@
 //! Whether memory that comes from elsewhere may run on a disk. Nothing here changes a disk.
 
-use super::domain::{Layer, Uuid};
+use super::domain::{Domain, Layer};
 use super::stamp::Stamp;
 use super::wanted::Wanted;
 use crate::commands::{AttachMode, Operator};
 use crate::manager::site::Site;
 use anyhow::{Context, Result, bail, ensure};
-use blockpool_block::Attachments;
+use blockpool_block::{Attachments, Token};
 use blockpool_disk::Head;
 
 pub const BOOT: &str = "boot the VM afresh, with `virsh start --force-boot` if it has a managed save";
+
+pub const OLD_LIBVIRT: &str = "libvirt before 10.5 doesn't tell its hooks that a VM has migrated, so the disks would never \
+    be handed over; upgrade libvirt on both hosts, or stop the VM and start it here";
 
 /// How a qcow2 file of version 3 begins. Earlier ones have no bitmaps.
 const QCOW2_V3: &[u8] = b"QFI\xfb\0\0\0\x03";
 /// The last byte of the header's `autoclear_features`, whose lowest bit says that it has bitmaps.
 const BITMAPS_BYTE: usize = 95;
 
-pub fn for_restore(site: &Site, vm: &Uuid, disk: &str, head: &Head, saved: &Stamp) -> Result<AttachMode> {
+pub async fn for_restore(
+    site: &Site,
+    operator: &Operator,
+    domain: &Domain,
+    disk: &str,
+    head: &Head,
+    saved: &Stamp,
+) -> Result<AttachMode> {
     let (token, memory_token) = (saved.token(disk).zip(saved.memory(disk))).with_context(|| {
         format!("this saved memory names no token of disk {disk}, which may have changed since; {BOOT}")
     })?;
     let Attachments { current, last_writer, .. } = head.attachments;
-    let after = site.ledger.stand_in(vm, disk, memory_token)?;
+    let shared = site.shared_by(domain);
+    let with_shared = Token(memory_token.0 ^ operator.version_of(&shared).await?);
+    let names = [with_shared, memory_token, site.ledger.stand_in(&domain.uuid, disk, memory_token)?];
     // A current token that is not the last writer is that of a restore whose guest has not run.
-    if last_writer == Some(after) && current.is_none_or(|current| current.token != after) {
+    if let Some(after) = last_writer.filter(|last| names.contains(last))
+        && current.is_none_or(|current| current.token != after)
+    {
         return Ok(AttachMode::Reserve { after });
     }
     let state = if current.is_some() { "is still attached" } else { "was detached without this save" };
@@ -32,11 +46,13 @@ pub fn for_restore(site: &Site, vm: &Uuid, disk: &str, head: &Head, saved: &Stam
         "disk {disk} {state}, so its VM may have run on since this memory was saved; if it is certain that it has not, \
          run `blockpool libvirt confirm-save {disk} {token} {memory_token}`, and otherwise {BOOT}"
     );
-    bail!("disk {disk} has been in use since this memory was saved, and resuming could corrupt it; {BOOT}")
+    let others = String::from_iter(shared.iter().map(|name| format!(" or {name}")));
+    bail!("disk {disk}{others} has been in use since this memory was saved, and resuming could corrupt it; {BOOT}")
 }
 
 pub async fn for_migration(operator: &Operator, wanted: &Wanted, head: &Head, source: &Stamp) -> Result<AttachMode> {
     let Wanted { disk, layer, .. } = wanted;
+    ensure!(!source.cannot_migrate, OLD_LIBVIRT);
     let Some(source) = source.token(disk) else {
         // Nobody has ever had it, so the migration copies the storage to it.
         ensure!(

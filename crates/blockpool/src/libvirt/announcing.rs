@@ -13,8 +13,8 @@ use blockpool_block::Token;
 pub fn announce<'a>(domain: &Domain, way: Way, disks: impl Iterator<Item = &'a String>) -> Result<(u64, String)> {
     let serial = rand::random();
     let tokens = disks.map(|disk| (disk.clone(), Token(rand::random()))).collect();
-    let element =
-        Stamp { serial: Some(serial), tokens }.to_xml_with(&Announcement { way, from: domain.stamp.clone() })?;
+    let element = Stamp { serial: Some(serial), ..Stamp::new(tokens) }
+        .to_xml_with(&Announcement { way, from: domain.stamp.clone() })?;
     Ok((serial, domain.xml_with_stamp(&element)))
 }
 

@@ -2,7 +2,7 @@
 
 use super::domain::{Domain, Layer, Uuid};
 use super::files::Files;
-use super::notes::Unstarted;
+use super::notes::{Stage, Unstarted};
 use super::stamp::{Announcement, Way};
 use super::wanted::Wanted;
 use super::{admission, announcing, departure, watch};
@@ -37,7 +37,9 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
         let (disk, head) = (&wanted.disk, operator.head_of(&wanted.disk).await?);
         let mode = match announcement {
             None => AttachMode::Start,
-            Some(Announcement { way: Way::Restore, from }) => admission::for_restore(site, vm, disk, &head, from)?,
+            Some(Announcement { way: Way::Restore, from }) => {
+                admission::for_restore(site, &operator, domain, disk, &head, from).await?
+            }
             Some(Announcement { way: Way::Migration, from }) => {
                 return Ok((admission::for_migration(&operator, wanted, &head, from).await?, head));
             }
@@ -46,7 +48,8 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
     };
     let verdicts = try_join_all(wanted.iter().map(judge)).await?;
 
-    let unstarted = RefCell::new(Unstarted { is_restore: saved.is_some(), ..Unstarted::default() });
+    let stage = if saved.is_some() { Stage::Restoring } else { Stage::Booting };
+    let unstarted = RefCell::new(Unstarted { stage, ..Unstarted::default() });
     let note_undo = |token, parting| {
         unstarted.borrow_mut().partings.insert(token, parting);
         site.ledger.note_unstarted(vm, &unstarted.borrow())
@@ -74,11 +77,14 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
 /// A guest with memory from elsewhere runs only if this succeeds.
 pub async fn started(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Files) -> Result<()> {
     let vm = &domain.uuid;
-    if site.ledger.unstarted(vm)?.is_restore {
+    let unstarted = site.ledger.unstarted(vm)?;
+    if unstarted.stage == Stage::Restoring {
         let operator = site.operator().await?;
         let resume = async |Held { disk, token }| operator.resume_reserved(&disk, token).await;
         join_all(site.ledger.held(vm)?.into_iter().map(resume)).await.into_iter().collect::<Result<()>>()?;
-    } else if domain.announcement.is_none()
+        return site.ledger.note_unstarted(vm, &Unstarted { stage: Stage::Resumed, ..unstarted });
+    }
+    if domain.announcement.is_none()
         && let Some(Wanted { disk, .. }) = wanted.iter().find(|it| it.layer.is_written())
     {
         ensure!(

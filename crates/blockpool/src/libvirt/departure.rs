@@ -1,23 +1,51 @@
 //! A VM has ended on this host: what becomes of each of its tokens.
 
 use super::domain::{Domain, Layer, Uuid};
+use super::notes::Stage;
 use super::stamp::Stamp;
 use crate::commands::Parting;
+use crate::manager::background::log;
 use crate::manager::ending::end_each;
 use crate::manager::ledger::{Held, Step};
 use crate::manager::site::Site;
 use anyhow::Result;
 use blockpool_block::Token;
 use blockpool_disk::MarkChange;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// A save must end while etcd is down.
+const ASK_ETCD_FOR: Duration = Duration::from_secs(5);
 
 pub async fn release(site: &Site, domain: &Domain, reason: &str) -> Result<()> {
-    end_run(site, &domain.uuid, reason == "failed", |held| step_for(site, domain, held, reason)).await
+    let is_save = matches!(reason, "saved" | "-") && !domain.stamp.tokens.is_empty();
+    let shared = if is_save { version_of_shared(site, domain).await } else { 0 };
+    let has_never_run = |stage| match stage {
+        Stage::Restoring => true,
+        Stage::Booting => reason == "failed",
+        // The watcher removes the announcement as soon as the restore has ended.
+        Stage::Resumed => reason == "failed" && domain.announcement.is_some(),
+    };
+    end_run(site, &domain.uuid, has_never_run, |held| step_for(site, domain, held, reason, shared)).await
+}
+
+/// It becomes part of the saved memory's name, so that a restore notices a change of a disk that the VM only reads.
+async fn version_of_shared(site: &Site, domain: &Domain) -> u64 {
+    let shared = site.shared_by(domain);
+    if shared.is_empty() {
+        return 0;
+    }
+    let version = timeout(ASK_ETCD_FOR, async { site.operator().await?.version_of(&shared).await }).await;
+    version.unwrap_or_else(|elapsed| Err(elapsed.into())).unwrap_or_else(|error| {
+        log(&format!("a restore of VM {} won't notice a change of its read-only disks: {error:#}", domain.uuid));
+        0
+    })
 }
 
 /// A run has left tokens if the hook was not told of its end. That may have been the save which is now to be restored.
 pub async fn end_earlier_run(site: &Site, vm: &Uuid, saved: Option<&Stamp>) -> Result<()> {
     let step = |held: &Held| Parting { last_writer: saved.and_then(|it| unconfirmed(it, held)), ..Parting::default() };
-    end_run(site, vm, false, |held| Step::Part(step(held))).await
+    end_run(site, vm, |stage| stage == Stage::Restoring, |held| Step::Part(step(held))).await
 }
 
 /// No memory with a serial number is resumed after the bare token, unless the operator confirms the save.
@@ -25,26 +53,32 @@ fn unconfirmed(stamp: &Stamp, Held { disk, token }: &Held) -> Option<Token> {
     stamp.token(disk).filter(|stamped| stamped == token && stamp.serial.is_some())
 }
 
-async fn end_run(site: &Site, vm: &Uuid, has_failed: bool, step: impl Fn(&Held) -> Step) -> Result<()> {
+async fn end_run(
+    site: &Site,
+    vm: &Uuid,
+    has_never_run: impl Fn(Stage) -> bool,
+    step: impl Fn(&Held) -> Step,
+) -> Result<()> {
     site.ledger.set_watcher(vm, None)?;
     let unstarted = site.ledger.unstarted(vm)?;
-    let undo =
-        |held: &Held| unstarted.partings.get(&held.token).filter(|_| has_failed || unstarted.is_restore).copied();
+    let undo = |held: &Held| unstarted.partings.get(&held.token).filter(|_| has_never_run(unstarted.stage)).copied();
     let steps =
         site.ledger.held(vm)?.into_iter().map(|held| (undo(&held).map_or_else(|| step(&held), Step::Part), held));
     end_each(site, vm, steps.collect()).await?;
     site.ledger.drop_unstarted(vm)
 }
 
-fn step_for(site: &Site, domain: &Domain, held @ Held { disk, token }: &Held, reason: &str) -> Step {
+fn step_for(site: &Site, domain: &Domain, held @ Held { disk, token }: &Held, reason: &str, shared: u64) -> Step {
     let source = site.named_sources(domain).find(|source| source.disk == *disk);
     let is_overlaid = source.is_some_and(|source| source.layer == Layer::Backing);
     let marks = MarkChange { overlaid: is_overlaid.then_some(true), ..MarkChange::NONE };
     let ended = Parting { marks, ..Parting::default() };
     let memory = domain.stamp.memory(disk).filter(|_| source.is_some() && domain.stamp.token(disk) == Some(*token));
+    let memory = memory.map(|memory| Token(memory.0 ^ shared));
     Step::Part(match reason {
-        // Only this says that the source has not run since it sent its memory (A6).
-        "migrated" => return Step::Handover,
+        // Only this says that the source has not run since it sent its memory (A6). The destination has no token of a disk
+        // that was unplugged, so an incoming one is a stray copy's.
+        "migrated" if source.is_some() => return Step::Handover,
         "shutdown" | "destroyed" if !is_overlaid => return Step::Retire,
         "saved" if source.is_some() => {
             Parting { last_writer: memory, marks: MarkChange { saved: Some(true), ..marks }, ..ended }

@@ -3,7 +3,7 @@
 use super::domain::{Access, Domain};
 use super::files::Files;
 use super::stamp::Way;
-use super::{announcing, arrival, departure, virsh, watch};
+use super::{admission, announcing, arrival, departure, save_file, virsh, watch};
 use crate::manager::background::log;
 use crate::manager::ending::resume_retries;
 use crate::manager::site::{Manager, Site};
@@ -46,14 +46,22 @@ pub async fn hook(config: &Path, files: &Files, operation: &str, reason: &str) -
 /// No trouble of blockpool's may fail a call for a VM that doesn't use it. That includes the VMs of a user's own
 /// libvirt, which runs the same hooks with no access to the ledger.
 async fn answer(config: &Path, files: &Files, call: Call<'_>, xml: &str) -> Result<Option<String>> {
-    let domain = Domain::parse(xml)?;
+    let mut domain = Domain::parse(xml)?;
     let may_be_ours = domain.sources.iter().any(|source| source.access != Access::Plain);
+    if may_be_ours && call == Call::Restore {
+        domain.stamp = save_file::stamp_of(&domain);
+    }
     let site = match Site::load(config, Manager::Libvirt) {
         Ok(site) => site,
         Err(_) if !may_be_ours => return Ok(None),
         Err(error) if call == Call::Restore => {
             log(&format!("{error:#}"));
             return Ok(Some(announcing::announce(&domain, Way::Restore, [].iter())?.1));
+        }
+        // libvirt tells the reason only once.
+        Err(error) if matches!(call, Call::Release { .. }) => {
+            let mut sites = domain.sources.iter().filter_map(|it| Site::at(&it.socket, config, Manager::Libvirt).ok());
+            sites.find(|site| site.ledger.held(&domain.uuid).is_ok_and(|held| !held.is_empty())).ok_or(error)?
         }
         Err(error) => return Err(error),
     };
@@ -69,11 +77,7 @@ async fn answer(config: &Path, files: &Files, call: Call<'_>, xml: &str) -> Resu
         _ if is_other_vm => {}
         Call::Migrate => {
             wanted?;
-            ensure!(
-                virsh::gives_reasons(),
-                "libvirt before 10.5 doesn't tell its hooks that a VM has migrated, so the disks would never be handed \
-                 over; upgrade libvirt on both hosts, or stop the VM and start it here"
-            );
+            ensure!(virsh::gives_reasons(), admission::OLD_LIBVIRT);
             let (serial, xml) = announce(Way::Migration)?;
             return site.ledger.announce(serial).map(|()| Some(xml));
         }

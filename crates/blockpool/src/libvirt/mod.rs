@@ -15,6 +15,7 @@ mod hook;
 mod notes;
 mod plug;
 mod resize;
+mod save_file;
 mod stamp;
 mod virsh;
 mod wanted;

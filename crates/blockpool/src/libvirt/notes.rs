@@ -17,9 +17,19 @@ use std::collections::BTreeMap;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Unstarted {
-    /// Its guest runs only after `started`. One that boots may run before that call.
-    pub is_restore: bool,
+    pub stage: Stage,
     pub partings: BTreeMap<Token, Parting>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// The guest may run before `started` is called.
+    #[default]
+    Booting,
+    /// The guest can't run before `started` has succeeded.
+    Restoring,
+    /// That has succeeded, but a later hook may still fail the restore.
+    Resumed,
 }
 
 #[derive(Deserialize)]

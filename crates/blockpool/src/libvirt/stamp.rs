@@ -24,6 +24,8 @@ const ELEMENT: &str = "attachments";
 pub struct Stamp {
     /// Tells copies of the memory apart that have the same tokens. Releases before 0.3.0 wrote none.
     pub serial: Option<u64>,
+    /// Its host's libvirt doesn't tell the hook that a VM has migrated.
+    pub cannot_migrate: bool,
     /// By the names of the disks.
     pub tokens: BTreeMap<String, Token>,
 }
@@ -54,7 +56,7 @@ impl Way {
 
 impl Stamp {
     pub fn new(tokens: BTreeMap<String, Token>) -> Stamp {
-        Stamp { serial: Some(rand::random()), tokens }
+        Stamp { serial: Some(rand::random()), tokens, cannot_migrate: false }
     }
 
     pub fn is_element(node: &Node) -> bool {
@@ -77,6 +79,7 @@ impl Stamp {
         let disks = element.children().filter(|it| it.has_tag_name("disk"));
         Ok(Stamp {
             serial: element.attribute("serial").map(str::parse).transpose().context(DAMAGED)?,
+            cannot_migrate: element.attribute("migrates") == Some("no"),
             tokens: disks.map(entry).collect::<Result<_>>().context(DAMAGED)?,
         })
     }
@@ -101,7 +104,11 @@ impl Stamp {
 
     fn element(&self, tag: &str, namespace: Option<&str>, more_xml: &str) -> Result<String> {
         let (mut writer, serial) = (Writer::new(Vec::new()), self.serial.map(|serial| serial.to_string()));
-        let attributes = [namespace.map(|it| ("xmlns", it)), serial.as_deref().map(|it| ("serial", it))];
+        let attributes = [
+            namespace.map(|it| ("xmlns", it)),
+            serial.as_deref().map(|it| ("serial", it)),
+            self.cannot_migrate.then_some(("migrates", "no")),
+        ];
         writer.create_element(tag).with_attributes(attributes.into_iter().flatten()).write_inner_content(|writer| {
             for (disk, token) in &self.tokens {
                 let attributes = [("name", &**disk), ("token", &token.to_string())];

@@ -5,6 +5,7 @@ use super::stamp::NAMESPACE;
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
+use std::sync::LazyLock;
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout};
 
@@ -34,6 +35,10 @@ pub fn is_running(vm: &Uuid) -> Result<bool, VirshError> {
 /// For a migration's destination, whether that has yet to finish.
 pub fn is_arriving(vm: &Uuid) -> Result<bool, VirshError> {
     Ok(matches!(&*state(vm)?, "paused (starting up)" | "paused (migrating)"))
+}
+
+pub fn is_paused_by_user(vm: &Uuid) -> Result<bool, VirshError> {
+    Ok(state(vm)? == "paused (user)")
 }
 
 fn state(vm: &Uuid) -> Result<String, VirshError> {
@@ -70,12 +75,14 @@ pub fn block_resize(vm: &Uuid, target: &str, size_bytes: u64) -> Result<(), Virs
 
 /// Before 10.5 the hook is not told why a VM has ended.
 pub fn gives_reasons() -> bool {
-    version().is_none_or(|version| version >= (10, 5))
+    static ANSWER: LazyLock<bool> = LazyLock::new(|| version().is_none_or(|version| version >= (10, 5)));
+    *ANSWER
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Event {
     /// Each copy of the memory ends with the guest paused.
+    Paused,
     MemoryMayBeCopied,
     XmlMayHaveChanged,
 }
@@ -97,10 +104,9 @@ impl Events {
         // As in "event 'lifecycle' for domain 'vm': Suspended Paused".
         while let Ok(Some(line)) = self.lines.next_line().await {
             match line.split('\'').nth(1) {
-                // A call about a VM that is leaving would hold one of the threads that libvirt needs to end it.
-                Some("lifecycle")
-                    if ["Suspended Migrated", "Suspended Post-copy"].iter().any(|it| line.ends_with(it)) => {}
-                Some("lifecycle" | "job-completed") => return Ok(Event::MemoryMayBeCopied),
+                // Not "Suspended Migrated": a call would then hold one of the threads that libvirt needs to end the VM.
+                Some("lifecycle") if line.ends_with("Suspended Paused") => return Ok(Event::Paused),
+                Some("job-completed") => return Ok(Event::MemoryMayBeCopied),
                 Some("metadata-change" | "device-added" | "block-job-2") => return Ok(Event::XmlMayHaveChanged),
                 _ => {}
             }

@@ -3,6 +3,7 @@
 use super::domain::{Access, Domain, Layer, Source};
 use crate::manager::site::Site;
 use anyhow::{Result, bail, ensure};
+use std::collections::BTreeSet;
 use std::path::Path;
 
 /// A disk that a VM opens as `DISK@NAME`.
@@ -35,6 +36,12 @@ impl Site {
     /// Those of the form `DISK@NAME` at this host's socket.
     pub fn named_sources<'a>(&self, domain: &'a Domain) -> impl Iterator<Item = &'a Source> {
         domain.sources.iter().filter(|it| it.access != Access::Plain && self.listens_at(&it.socket))
+    }
+
+    /// The disks and images that the VM reads by their plain names, and so has no token of.
+    pub fn shared_by<'a>(&self, domain: &'a Domain) -> BTreeSet<&'a str> {
+        let plain = domain.sources.iter().filter(|it| it.access == Access::Plain && self.listens_at(&it.socket));
+        plain.map(|it| &*it.disk).collect()
     }
 
     /// Also by another path, such as one through /var/run, and while the daemon is stopped.

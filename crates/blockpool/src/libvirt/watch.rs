@@ -101,7 +101,9 @@ impl Watcher<'_> {
         // virsh doesn't say when it has begun to listen.
         let mut missed = Some(Event::MemoryMayBeCopied);
         while self.is_wanted()? {
-            if event == Some(Event::MemoryMayBeCopied) {
+            // Otherwise the stamp stays, so that XML which was dumped earlier still serves for `virsh save --xml`.
+            let is_being_copied = event == Some(Event::Paused) && !virsh::is_paused_by_user(self.vm)?;
+            if is_being_copied || event == Some(Event::MemoryMayBeCopied) {
                 restamp(self.site, self.vm)?;
             }
             if event.is_some() {
@@ -133,7 +135,8 @@ impl Watcher<'_> {
 }
 
 pub fn restamp(site: &Site, vm: &Uuid) -> Result<()> {
-    Ok(virsh::set_stamp(vm, &Stamp::new(site.ledger.tokens(vm)?).to_xml()?)?)
+    let stamp = Stamp { cannot_migrate: !virsh::gives_reasons(), ..Stamp::new(site.ledger.tokens(vm)?) };
+    Ok(virsh::set_stamp(vm, &stamp.to_xml()?)?)
 }
 
 /// QEMU stores a new bitmap only in the migration's last step, too late for `prepare` to see it. The guest stands still

@@ -70,7 +70,13 @@ pub fn resume_retries(site: &Site) -> Result<()> {
 
 /// Ends when nothing is owed any more.
 pub async fn retry(config: &Path, manager: Manager) -> Result<()> {
-    let site = Site::load(config, manager)?;
+    // A mistake in the file must not cost a guest its handover.
+    let mut site = Site::load(config, manager).inspect_err(|error| log(&format!("{error:#}")));
+    while site.is_err() && config.exists() {
+        sleep(RETRY_PAUSE).await;
+        site = Site::load(config, manager);
+    }
+    let site = site?;
     let _lock = site.ledger.lock_for_retries()?;
     loop {
         let owed = site.ledger.owed()?;

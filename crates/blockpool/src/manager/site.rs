@@ -12,7 +12,7 @@ pub struct Site {
     pub socket: PathBuf,
     pub ledger: Ledger,
     pub host: String,
-    config: Config,
+    config: Option<Config>,
 }
 
 #[derive(Clone, Copy)]
@@ -37,11 +37,17 @@ impl Site {
         let config = Config::load(&config_path)?;
         let host = config.host.clone().context("the configuration has no [host] section; run this on a hypervisor")?;
         let ledger = Ledger::beside(&host.nbd_socket, manager.word());
-        Ok(Site { manager, config_path, ledger, socket: host.nbd_socket, config, host: host.name })
+        Ok(Site { manager, config_path, ledger, socket: host.nbd_socket, config: Some(config), host: host.name })
+    }
+
+    /// For a host whose configuration can't be read. It can only note the steps that are owed.
+    pub fn at(socket: &Path, config_path: &Path, manager: Manager) -> Result<Site> {
+        let (config_path, ledger) = (std::path::absolute(config_path)?, Ledger::beside(socket, manager.word()));
+        Ok(Site { manager, config_path, ledger, socket: socket.into(), config: None, host: String::new() })
     }
 
     pub async fn operator(&self) -> Result<Operator> {
-        Operator::connect(&self.config).await
+        Operator::connect(self.config.as_ref().context("the configuration can't be read")?).await
     }
 
     pub fn attach_options(&self) -> AttachOptions {

@@ -226,11 +226,11 @@ fn a_vm_with_two_disks_starts_migrates_there_and_back_and_stops() {
     hosts[0].assert_writes(1);
     for (source, destination, byte) in [(&hosts[0], &hosts[1], 2), (&hosts[1], &hosts[0], 4)] {
         destination.launch(Some("migrate"), &metadata).unwrap();
+        metadata = destination.finish_migration();
         let mut arrived = destination.connect(DISKS[1]);
         arrived.start_write(0, &[byte; 4096]);
         source.connect(DISKS[1]).write(0, &[9; 4096]);
         assert_eq!(cluster.connect(2, DISKS[1]).read(0, 4096), [9; 4096]);
-        metadata = destination.finish_migration();
         source.release("migrated");
         assert_eq!(arrived.reply().unwrap(), 0);
         assert_eq!(arrived.read(0, 4096), [byte; 4096]);
@@ -364,6 +364,7 @@ fn a_handover_and_a_detach_are_retried_until_etcd_is_back() {
     let stopping = Libvirt::new(&cluster, 2, &DISKS[1..]);
     stopping.start();
     destination.launch(Some("migrate"), &source.start()).unwrap();
+    destination.finish_migration();
     cluster.kill(Node::Etcd(0)).unwrap();
     source.release("migrated");
     stopping.release("shutdown");

@@ -69,3 +69,53 @@ fn a_disk_that_the_vm_has_got_by_a_block_copy_is_handed_over() {
     source.release("migrated");
     destination.assert_writes(1);
 }
+
+#[test]
+fn a_disk_that_was_unplugged_is_not_handed_to_a_stray_copy_and_is_reset_later() {
+    let cluster = cluster_of_clones();
+    let [source, stray] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    let (metadata, destination) = (source.start(), Libvirt::new(&cluster, 2, &DISKS[1..]));
+    stray.launch(Some("migrate"), &metadata).unwrap();
+    destination.launch(Some("migrate"), &metadata).unwrap();
+    let unplugged = source.blockpool(&["xml", DISKS[0], "--as", "vm"]).succeeds();
+    source.release_with(&source.xml(&metadata).replace(&unplugged, ""), "migrated");
+    destination.assert_writes(1);
+    assert_eq!(attachments(&cluster, DISKS[0]), ["incoming on host-1"]);
+    destination.release("shutdown");
+    cluster.write(2, DISKS[0], MIB / 2, &[2; 4096]);
+    source.start();
+    assert_eq!(bytes_of_disks(&cluster), [100, 1]);
+}
+
+#[test]
+fn a_vm_does_not_migrate_away_from_an_old_libvirt() {
+    let cluster = cluster();
+    let [source, destination] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    source.put("version", "9.0.0");
+    assert_refused(destination.launch(Some("migrate"), &source.start()), "before 10.5");
+}
+
+#[test]
+fn a_handover_waits_until_the_configuration_is_mended() {
+    let cluster = cluster();
+    let [source, destination] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    destination.launch(Some("migrate"), &source.start()).unwrap();
+    destination.finish_migration();
+    let path = cluster.dir().join("config/host-0.toml");
+    let (config, path) = (fs::read_to_string(&path).unwrap(), path.to_str().unwrap());
+    source.put(path, "[host");
+    source.release("migrated");
+    source.put(path, &config);
+    destination.connect(DISKS[0]).write(0, &[1; 512]);
+}
+
+#[test]
+fn a_disk_does_not_grow_during_a_migration() {
+    let cluster = cluster_of_clones();
+    let [source, destination] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    destination.launch(Some("migrate"), &source.start()).unwrap();
+    let grow = format!("disk resize {} --size 2MiB", DISKS[0]);
+    assert!(cluster.fails(&grow).contains("is being migrated"));
+    source.release("migrated");
+    cluster.ok(&grow);
+}

@@ -19,6 +19,10 @@ fn a_used_disk_is_reset_at_the_next_boot_however_its_token_has_gone() {
     boot_and_write(&first);
     cluster.detach_all(DISKS[0]);
 
+    // Its host had an old libvirt then.
+    boot_and_write(&first);
+    first.release("-");
+
     boot_and_write(&first);
     second.devices = second.devices.replace("@vm", "@anew");
     second.start();

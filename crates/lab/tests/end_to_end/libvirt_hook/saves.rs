@@ -155,3 +155,48 @@ fn a_daemon_that_starts_takes_the_steps_that_its_host_owes() {
     cluster.restart(Node::Host(0)).unwrap();
     wait_until("the disk is detached", || is_detached(&cluster));
 }
+
+#[test]
+fn a_restore_that_a_later_hook_fails_can_be_repeated() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS);
+    libvirt.start();
+    let saved = libvirt.save();
+    libvirt.release_with(&libvirt.calls(&libvirt.xml(&saved), &["restore", "prepare", "started"]).unwrap(), "failed");
+    libvirt.launch(Some("restore"), &saved).unwrap();
+    libvirt.assert_writes(1);
+}
+
+#[test]
+fn a_restore_goes_by_the_stamp_of_its_file_whatever_xml_it_is_given() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS);
+    let [older, newer] = [(); 2].map(|()| {
+        libvirt.start();
+        libvirt.save()
+    });
+    // The shell stands for libvirt, which has the file open.
+    let restore = |in_file: &str, given: &str| {
+        libvirt.put("save", &format!("{:\0<92}{}\0", "LibvirtQemudSave", libvirt.xml(in_file)));
+        libvirt.put("given", &libvirt.xml(given));
+        let mut shell = libvirt.command("/bin/sh");
+        shell.args(["-c", "exec 7<save; blockpool libvirt hook vm restore begin - <given; true"]);
+        libvirt.calls(&shell.current_dir(&libvirt.folder).succeeds(), &LAUNCH).map(drop)
+    };
+    assert_refused(restore(&older, &newer), CHANGED);
+    restore(&newer, &older).unwrap();
+}
+
+#[test]
+fn a_restore_notices_that_a_read_only_disk_has_changed() {
+    let cluster = cluster();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[1..]);
+    libvirt.devices = libvirt.devices.replace("@vm", "").replace("</disk>", "<readonly/></disk>");
+    libvirt.add_disk(DISKS[0], &[]);
+    libvirt.start();
+    cluster.write(2, DISKS[1], 0, &[1; 512]);
+    libvirt.launch(Some("restore"), &libvirt.save()).unwrap();
+    let saved = libvirt.save();
+    cluster.write(2, DISKS[1], 0, &[2; 512]);
+    assert_refused(libvirt.launch(Some("restore"), &saved), &format!("or {} {CHANGED}", DISKS[1]));
+}

@@ -1,0 +1,41 @@
+//! Finds the stamp of the file that libvirt is restoring. With `virsh restore --xml` the hook is given other XML, whose
+//! stamp may be that of later memory.
+
+use super::domain::Domain;
+use super::stamp::Stamp;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
+
+const MAGIC: &[u8] = b"LibvirtQemudSave";
+/// The XML follows, and ends with a zero byte.
+const HEADER_BYTES: usize = 92;
+/// libvirt's own limit.
+const LONGEST_XML_BYTES: u64 = 10 << 20;
+
+/// libvirt has the file open during the call. With `--bypass-cache` a child of libvirt has.
+pub fn stamp_of(domain: &Domain) -> Stamp {
+    let libvirt = std::os::unix::process::parent_id().to_string();
+    let threads = entries(format!("/proc/{libvirt}/task"));
+    let children = String::from_iter(threads.filter_map(|thread| fs::read_to_string(thread.join("children")).ok()));
+    let files = children.split_whitespace().chain([&*libvirt]).flat_map(|pid| entries(format!("/proc/{pid}/fd")));
+    let saves = files.filter_map(|path| read(&path)).filter(|saved| saved.uuid == domain.uuid);
+    let mut stamps = Vec::from_iter(saves.map(|saved| saved.stamp));
+    // Several files of one VM may be being restored at once.
+    if stamps.contains(&domain.stamp) {
+        stamps.clear();
+    }
+    stamps.pop().unwrap_or_else(|| domain.stamp.clone())
+}
+
+fn entries(folder: String) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+fn read(path: &Path) -> Option<Domain> {
+    let mut file = BufReader::new(path.is_file().then(|| File::open(path))?.ok()?.take(LONGEST_XML_BYTES));
+    let (mut header, mut xml) = ([0; HEADER_BYTES], Vec::new());
+    file.read_exact(&mut header).ok().filter(|()| header.starts_with(MAGIC))?;
+    file.read_until(0, &mut xml).ok()?;
+    Domain::parse(str::from_utf8(xml.strip_suffix(&[0])?).ok()?).ok()
+}
