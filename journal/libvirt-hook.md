@@ -1,5 +1,7 @@
 # Driving attachments from a VM manager
 
+[A later page](libvirt-facts.md) replaces the announcements, the stand-ins and the rules for resets below.
+
 **The problem.** A disk's plain name became read-only, so every start, migration, stop, save and restore of a VM has to attach, hand over or detach. An operator can't do that by hand:
 a forgotten handover hangs a guest, and a restore onto a changed disk corrupts it. [docs/libvirt.md](../docs/libvirt.md) has the result. All runs below used libvirt 11.3 and QEMU 10.0, emulated.
 
