@@ -57,6 +57,9 @@ and one at a time for each block. A checkpoint points to the volume only after t
 **S14. Upkeep of a closed disk.** Whoever has renamed the head to a closed one may write checkpoints in that epoch, with the base's content. Only the base counts there, so S11 and S13 go by it.
 Such a checkpoint comes to count as the base of the next head.
 
+**S15. An owner without a peer.** A log with no writes may go to an owner alone. That takes no writes and has no lease, and only the base counts there, as in S14.
+So a taker may also go on from the base, with no seal.
+
 ## Attachments
 
 No NBD traffic changes who may write. Only commands do.
@@ -72,7 +75,7 @@ After `attach --as NAME` the export is the constant `DISK@NAME`. It works only a
 First end the token's older connections, and drop their unnumbered writes. A `--multi-conn` token, for tools that never reconnect, keeps them.
 
 **A4. Writes.** Number a connection's writes in order of arrival, and only while serving a head that names its token as current. Check at that moment. If the head names it so and you don't serve, take over.
-A connection whose token is gone stays open, answers FLUSH, and fails reads and writes, waiting ones too, with EPERM.
+A connection whose token is gone stays open, answers FLUSH unless a reset, a revert or a reopen has come since, and fails reads and writes, waiting ones too, with EPERM.
 
 **A5. Incoming.** `attach --incoming` adds the incoming token. It is refused if there is one already, if there is no current one, if the current one has the same host and NAME, or if `--from HOST` is not the current one's host.
 Its reads and flushes are answered. So is a write of the bytes that are already there, which is not numbered. Its other writes **wait**, and don't hold up the connection.

@@ -37,7 +37,7 @@ fn holds_stuck_writes(status: &HostStatus) -> bool {
     let holds_writes =
         |disk: &&DiskStatus| disk.logs.iter().any(|it| it.role != Role::Rescued && it.unlogged_bytes > 0);
     status.host.disks.iter().filter(holds_writes).any(|disk| {
-        matches!(disk.trouble, Some(Trouble::NoFolder | Trouble::Full | Trouble::Array(_)))
+        disk.is_held_up && matches!(disk.trouble, Some(Trouble::NoFolder | Trouble::Full | Trouble::Array(_)))
             || status.array.folders.contains_key(&disk.id)
     })
 }

@@ -1,6 +1,6 @@
 //! Where an epoch's next batch goes. No place is ever given other bytes than it may already have (S3).
 
-use crate::batch::{Batch, Draft};
+use crate::batch::{Batch, Draft, confirm};
 use crate::error::{Error, Result};
 use crate::file::{FileId, Kind};
 use crate::files::Files;
@@ -16,7 +16,10 @@ const WORTH_FREEING_BYTES: u64 = 1 << 20;
 pub(crate) struct Log {
     pub numbers: Numbers,
     pub settings: Settings,
+    epoch: Epoch,
     next: Next,
+    /// How many tries in a row the array has failed.
+    failures: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -29,12 +32,16 @@ enum Next {
 
 impl Log {
     pub fn new(epoch: Epoch, settings: Settings) -> Log {
-        Log { numbers: Numbers::for_owner(epoch), settings, next: Next::NewSegment }
+        Log { numbers: Numbers::for_owner(epoch), settings, epoch, next: Next::NewSegment, failures: 0 }
     }
 
     /// Succeeds once the batch is flushed and has been read back (D2).
     pub async fn write(&mut self, files: Files<'_, impl Io>, draft: Draft) -> Result<Batch> {
         let before = draft.before();
+        // The batch would fail for this at its end, and leave another copy of itself.
+        if let Some(before) = before.filter(|_| self.failures > 0 && !planted!(NoReadBack)) {
+            confirm(files, before, before.epoch == self.epoch).await?;
+        }
         let preamble = self.place(&draft)?;
         let position = preamble.position;
         if before.is_some_and(|before| before >= position) {
@@ -44,9 +51,15 @@ impl Log {
         self.next = Next::Again(position);
         let result = draft.write(files, &preamble, before, &self.settings).await;
         match result {
-            Ok(_) => self.next = Next::After(position),
-            // A bad sector, or a file that may have lost a write, can fail for ever.
-            Err(Error::Array(_)) => self.next = Next::NewSegment,
+            Ok(_) => (self.next, self.failures) = (Next::After(position), 0),
+            // A bad sector, or a file that may have lost a write, can fail for ever. But a segment that is left can't be
+            // deleted until a later one counts (S11), so they are left ever more rarely.
+            Err(Error::Array(_)) => {
+                self.failures = self.failures.saturating_add(1);
+                if self.failures.is_power_of_two() {
+                    self.next = Next::NewSegment;
+                }
+            }
             // On a full array, each new segment would use up whatever room appears.
             Err(_) => {}
         }

@@ -88,6 +88,7 @@ mod tests {
             short_of_copies: false,
             throttled: None,
             trouble: None,
+            is_held_up: false,
             has_failed_reads: false,
         }
     }

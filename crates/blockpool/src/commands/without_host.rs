@@ -38,6 +38,9 @@ impl Operator {
         let mut next = match head.tenure {
             Tenure::Deleted => return Ok(None),
             Tenure::Closed => Head { attachments, marks, ..head.clone() },
+            Tenure::Open { .. } if head.is_alone => {
+                Head { attachments, marks, tenure: Tenure::Closed, needs_upkeep: true, ..head.clone() }
+            }
             Tenure::Open { .. } => {
                 match blockpool_store::find_rescue(&Storage::of(&self.array), disk.id, head.epoch).await? {
                     Some(base) => {

@@ -3,7 +3,7 @@
 use super::client::{decode, encode, get, put, unchanged};
 use super::{Etcd, EtcdError, keys};
 use blockpool_block::DiskId;
-use blockpool_disk::{EtcdOp, EtcdReply, Witness};
+use blockpool_disk::{EtcdOp, EtcdReply, Head, Witness};
 use etcd_client::{KeyValue, TxnOp};
 use std::collections::HashMap;
 
@@ -12,6 +12,7 @@ impl Etcd {
         let entry = match op {
             EtcdOp::Read { disk } => self.witness(disk).await,
             EtcdOp::ReadFurthest { disk } => self.furthest_witness(disk).await,
+            EtcdOp::TryWrite { disk } => self.try_write(disk).await.map(|()| None),
             EtcdOp::Raise { disk, entry } => self.raise_witness(disk, *entry).await.map(Some),
         };
         match entry {
@@ -21,6 +22,12 @@ impl Etcd {
                 EtcdReply::Unknown
             }
         }
+    }
+
+    /// A full etcd refuses a transaction that has a put, even one whose condition never holds.
+    async fn try_write(&self, disk: DiskId) -> Result<(), EtcdError> {
+        let like_an_entry = put(&keys::witness(disk), vec![0; 2 * Head::NAME_BYTES]);
+        self.txn(vec![unchanged(keys::IDENTITY, 0)], vec![like_an_entry], vec![]).await.map(drop)
     }
 
     /// None if nobody has looked at the disk since etcd was filled.

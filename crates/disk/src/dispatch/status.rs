@@ -1,10 +1,9 @@
 //! Puts together what operators are told.
 
 use super::table::Table;
-use crate::interface::command::Trouble;
 use crate::interface::status::{DiskStatus, LogStatus, Role, Stats};
 use crate::procedures::reopen::own_mark;
-use crate::state::disk::{Disk, Troubles};
+use crate::state::disk::Disk;
 use crate::state::log::Log;
 use crate::state::mirror::Rescue;
 use blockpool_block::{BLOCK_BYTES, Standing, Time};
@@ -31,7 +30,7 @@ pub(crate) fn of_disk(disk: &Disk) -> DiskStatus {
         status(*epoch, role, entries, Some(sealed.oldest_write).filter(|_| entries > 0))
     });
     let incoming = state.connections.values().filter(|connection| connection.is(Standing::Incoming));
-    let Troubles { look, takeover, folder, logging, upkeep, read_failed_at } = &state.troubles;
+    let troubles = &state.troubles;
     DiskStatus {
         id: disk.id(),
         head: state.head().cloned(),
@@ -43,13 +42,9 @@ pub(crate) fn of_disk(disk: &Disk) -> DiskStatus {
             .collect(),
         short_of_copies: state.serving().is_some_and(|it| disk.peers.borrow().flaws(now, it.head.peers()).missing > 0),
         throttled: state.serving().and_then(|owner| owner.throttled),
-        has_failed_reads: read_failed_at.is_some_and(|at| now.since(at) < FAILED_READ_SHOWS_FOR),
-        // What holds a rescue up says more than the wait for it.
-        trouble: [look, takeover, folder, logging, upkeep]
-            .into_iter()
-            .flatten()
-            .min_by_key(|it| **it == Trouble::Rescuing)
-            .cloned(),
+        has_failed_reads: troubles.read_failed_at.is_some_and(|at| now.since(at) < FAILED_READ_SHOWS_FOR),
+        is_held_up: troubles.of_serving().is_some(),
+        trouble: troubles.of_serving().or_else(|| troubles.of_upkeep(state.head())),
     }
 }
 

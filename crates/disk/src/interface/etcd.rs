@@ -31,6 +31,10 @@ pub enum EtcdOp {
     ReadFurthest {
         disk: DiskId,
     },
+    /// Changes nothing, and its entry means nothing. It fails if etcd takes no writes, as when it is full.
+    TryWrite {
+        disk: DiskId,
+    },
     /// Stores the entry if there is none, or if it [replaces](Witness::replaces) the one that is there.
     Raise {
         disk: DiskId,

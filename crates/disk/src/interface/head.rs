@@ -19,7 +19,7 @@
 //!
 //! The first byte of flags has durable flush, write-through, needs upkeep, undoes strays, auto-reset, used, saved and
 //! overlaid. The second has present, named and multi-conn for each attachment, and then whether there is a last writer
-//! and a home writer. The third is spare.
+//! and a home writer. The third has whether the owner is alone, and seven spare bits.
 //!
 //! An `h1-` name is as long, so that it can be renamed on a full array. Its base has its check. Each attachment, the last
 //! writer and the home writer follow a byte with their own flags. The first five flags take the place of the last epoch.
@@ -59,6 +59,9 @@ pub struct Head {
     pub needs_upkeep: bool,
     /// Its log may still hold what takes given-up writes off the home volume, so a reopen must make that again (D4).
     pub undoes_strays: bool,
+    /// Its owner has no peer and takes no writes, so the base is all that counts, and a taker needs no holder (S15). It is
+    /// false where N is 0, since writes are taken there.
+    pub is_alone: bool,
     pub format: HeadFormat,
 }
 
@@ -159,13 +162,14 @@ impl Head {
             switches,
             needs_upkeep,
             undoes_strays,
+            is_alone: false,
             format: HeadFormat::Second,
         }
     }
 
     /// A successor that says the same.
     pub fn renewed(&self, epoch: Epoch) -> Head {
-        Head { epoch, format: HeadFormat::Second, ..self.clone() }
+        Head { epoch, is_alone: self.is_alone && self.owner().is_some(), format: HeadFormat::Second, ..self.clone() }
     }
 
     pub fn owner(&self) -> Option<Incarnation> {
@@ -225,7 +229,7 @@ impl Head {
         bytes.put_slice(&self.base.to_bytes()[..Position::FIELD_BYTES]);
         bytes.put_u8(self.flags() | pack([self.marks.used, self.marks.saved, self.marks.overlaid]) << 5);
         bytes.put_u8(flags_of(current) | flags_of(incoming) << 3 | writers << 6);
-        bytes.put_u8(0);
+        bytes.put_u8(self.is_alone.into());
         put_attachment(bytes, current);
         put_attachment(bytes, incoming);
         bytes.put_u64(last_writer.map_or(0, |token| token.0));
@@ -237,7 +241,7 @@ impl Head {
     fn get_second_format(epoch: Epoch, bytes: &mut &[u8]) -> Head {
         let mut base = [0; Position::FIELD_BYTES];
         bytes.copy_to_slice(&mut base);
-        let (flags, present, _spare) = (bytes.get_u8(), bytes.get_u8(), bytes.get_u8());
+        let (flags, present, more) = (bytes.get_u8(), bytes.get_u8(), bytes.get_u8());
         let ([used, saved, overlaid], [has_last_writer, has_home_writer]) = (unpack(flags >> 5), unpack(present >> 6));
         let (current, incoming) = (get_attachment(present, bytes), get_attachment(present >> 3, bytes));
         let last_writer = has_last_writer.then_some(Token(bytes.get_u64()));
@@ -247,6 +251,7 @@ impl Head {
             attachments_since: bytes.get_u32(),
             home_writer: has_home_writer.then_some(SessionId(bytes.get_u64())),
             content_since: bytes.get_u32(),
+            is_alone: more & 1 != 0,
             ..Head::first(epoch, Position::from_fields(&base)).with_flags(flags)
         }
     }
@@ -390,6 +395,7 @@ mod tests {
             switches: Switches { durable_flush: false, write_through: true, auto_reset: false },
             needs_upkeep: true,
             undoes_strays: false,
+            is_alone: false,
             format: HeadFormat::Second,
         }
     }
@@ -421,7 +427,7 @@ mod tests {
         for head in [
             fullest(),
             Head { tenure: Tenure::Deleted, ..fullest() },
-            Head { tenure: alone, undoes_strays: true, ..fullest() },
+            Head { tenure: alone, is_alone: true, undoes_strays: true, ..fullest() },
             Head { marks: VmMarks { saved: true, ..VmMarks::default() }, ..fullest() },
             first,
         ] {

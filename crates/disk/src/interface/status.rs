@@ -25,6 +25,8 @@ pub struct DiskStatus {
     pub short_of_copies: bool,
     pub throttled: Option<Throttled>,
     pub trouble: Option<Trouble>,
+    /// That is a trouble of serving or logging, and not only of upkeep.
+    pub is_held_up: bool,
     /// A client on this host has lately asked for a block that is damaged or unreadable (D1).
     pub has_failed_reads: bool,
 }

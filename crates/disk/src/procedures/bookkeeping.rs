@@ -15,7 +15,7 @@ fn marks(state: &State) -> Option<&Marks> {
 }
 
 pub(crate) async fn record(disk: Disk, epoch: Epoch) {
-    let (mut replaces, mut backoff) = (None, Backoff::default());
+    let (mut replaces, mut backoff, mut shown) = (None, Backoff::default(), None);
     loop {
         disk.until(|state| marks(state).filter(|marks| marks.recorded() < marks.counted().position()).map(drop)).await;
         disk.io.within(RECORD_WITHIN, disk.until(|state| (state.waiters > 0).then_some(()))).await;
@@ -32,10 +32,11 @@ pub(crate) async fn record(disk: Disk, epoch: Epoch) {
             recorded = blockpool_store::record_epoch(&array, id, epoch).await;
         }
         if let Err(error) = recorded {
-            disk.state().troubles.upkeep = Some(error.into());
+            shown = Some(disk.state().troubles.show(error.into()));
             backoff.wait(&disk.io).await;
             continue;
         }
+        drop(shown.take());
         (replaces, backoff) = (Some(counted.position()), Backoff::default());
         note();
     }
@@ -43,7 +44,7 @@ pub(crate) async fn record(disk: Disk, epoch: Epoch) {
 
 /// An owner whose logging fails deletes nothing, since the array may have gone back under it (D2).
 pub(crate) async fn sweep(disk: Disk, epoch: Epoch) {
-    let mut backoff = Backoff::default();
+    let (mut backoff, mut shown) = (Backoff::default(), None);
     loop {
         let next = disk.until(|state| {
             let mut counted = marks(state)?.counted();
@@ -58,10 +59,11 @@ pub(crate) async fn sweep(disk: Disk, epoch: Epoch) {
             Ok(files) => {
                 disk.io.stats().files_deleted += files as u64;
                 disk.change(|state| state.owner_of(epoch).map(|owner| owner.swept = Some(counted.checkpoint())));
+                drop(shown.take());
                 backoff = Backoff::default();
             }
             Err(error) => {
-                disk.state().troubles.upkeep = Some(error.into());
+                shown = Some(disk.state().troubles.show(error.into()));
                 backoff.wait(&disk.io).await;
             }
         }

@@ -206,7 +206,7 @@ async fn alter(disk: &Disk, change: Change, seen: u32) -> Result<Head> {
         return Err(CommandError::Replaced);
     }
     loop {
-        let result = alter_in(disk, head.epoch, change.clone()).await;
+        let result = alter_in(disk, &head, change.clone()).await;
         if planted!(ResetTriedAgain) && result == Err(Trouble::Contended.into()) {
             head = insist(disk, Aim::Open).await?;
             continue;
@@ -233,8 +233,8 @@ async fn check_change(disk: &Disk, change: &Change) -> Result<()> {
     Ok(())
 }
 
-async fn alter_in(disk: &Disk, epoch: Epoch, change: Change) -> Result<()> {
-    let (done, written) = oneshot::channel();
+async fn alter_in(disk: &Disk, head: &Head, change: Change) -> Result<()> {
+    let (epoch, (done, written)) = (head.epoch, oneshot::channel());
     disk.change(|state| {
         let owner = state.owner_of(epoch)?;
         let after = owner.stream.committed();
@@ -247,8 +247,13 @@ async fn alter_in(disk: &Disk, epoch: Epoch, change: Change) -> Result<()> {
         owner.hurried = after;
         Some(())
     });
+    let position = written.await.map_err(|_| Trouble::Contended)??;
+    if head.is_alone {
+        // S15.
+        let base = disk.until(|state| state.head().filter(|next| next.supersedes(epoch)).map(|next| next.base)).await;
+        return if base.epoch() == epoch && base >= position { Ok(()) } else { Err(Trouble::Contended.into()) };
+    }
     let counted = async {
-        let position = written.await.map_err(|_| Trouble::Contended)??;
         let is_recorded =
             |state: &mut State| (state.owner_of(epoch)?.marks.as_ref()?.recorded() >= position).then_some(());
         disk.until(is_recorded).await;

@@ -18,6 +18,9 @@ use std::time::Duration;
 /// An array that is only slow answers something within this time, and must not get each request twice.
 pub(crate) const SILENCE: Duration = Duration::from_secs(2);
 
+/// An empty file that is made and deleted, to see whether a folder takes changes.
+pub(crate) const PROBE: &str = "probe";
+
 /// By this host's own path.
 pub(crate) async fn own_folder(shared: &Shared, op: FolderOp) -> FolderResult {
     silent_since(shared);
@@ -28,7 +31,12 @@ pub(crate) async fn own_folder(shared: &Shared, op: FolderOp) -> FolderResult {
     result
 }
 
-/// The operation must only look, or swap a head.
+fn is_anyones(op: &FolderOp) -> bool {
+    let is_probe = matches!(op, FolderOp::Create { file, .. } | FolderOp::Delete { file, .. } if &**file == PROBE);
+    is_probe || op.only_looks() || matches!(op, FolderOp::SwapHead { .. })
+}
+
+/// The operation must only look, probe, or swap a head.
 pub(crate) async fn folder(disk: &Disk, op: FolderOp) -> FolderResult {
     let found = |answer| if let Answer::Folder(result) = answer { Some(result) } else { None };
     let is_answer = |result: &FolderResult| !matches!(result, Err(FolderError::Failed(_)));
@@ -52,7 +60,7 @@ pub(crate) async fn run_errand(shared: &Shared, errand: Errand) -> Option<Answer
             None
         }
         Errand::Folder(FolderOp::ListFiles { .. } | FolderOp::ListFolders) => None,
-        Errand::Folder(op) if op.only_looks() || matches!(op, FolderOp::SwapHead { .. }) => {
+        Errand::Folder(op) if is_anyones(&op) => {
             let result = own_folder(shared, op).await;
             (!matches!(result, Err(FolderError::Failed(_)))).then_some(Answer::Folder(result))
         }

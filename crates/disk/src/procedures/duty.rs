@@ -67,9 +67,13 @@ fn as_owner(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Aim)> {
     }
     let flaws = peers.flaws(now, present);
     let has_better_peers = flaws != Default::default() && peers.flaws(now, &peers.best(now, 0, present)) < flaws;
-    let needs_count = has_failing_peer && owner.log.is_empty() && (state.waiters > 0 || state.connections.is_empty());
+    let has_silent_peer = present.iter().any(|peer| peers.is_silent(*peer) || peers.is_gone(*peer));
+    let needs_count = has_silent_peer && owner.log.is_empty() && (state.waiters > 0 || state.connections.is_empty());
     let keeps_a_peer_from_leaving = present.iter().any(|peer| peers.is_leaving(*peer));
+    // S15.
+    let needs_new_base = owner.head.is_alone && owner.marks.as_ref().is_some_and(|marks| !marks.all_count());
     if has_better_peers
+        || needs_new_base
         || keeps_a_peer_from_leaving
         || needs_count && closes_at.is_none()
         || home::wants_naming(disk, state)

@@ -1,13 +1,13 @@
 //! Gets an owner the right to write its plain disk's home volume (S13). Only write-back waits for this.
 
 use crate::interface::command::Trouble;
-use crate::interface::head::Head;
+use crate::interface::head::{Head, Switches};
 use crate::runtime::io::Backoff;
 use crate::state::disk::{Disk, State};
 use crate::state::marks::needs_write_back;
 use crate::state::owner::Owner;
 use crate::state::shared::{Session, Shared};
-use blockpool_block::{ArrayError, ArrayOp, ArrayReply, SessionId};
+use blockpool_block::{ArrayError, ArrayOp, ArrayReply, Attachments, SessionId};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -28,8 +28,15 @@ pub(crate) fn needs_fence(disk: &Disk, head: &Head) -> bool {
     head.home_writer != disk.session().live.get() && !disk.state().is_home_quiet(disk, head.home_writer)
 }
 
+/// Such a guest's first write must not have to wait for a new head, since etcd may be down by then.
+pub(crate) fn is_written_through_here(disk: &Disk, switches: Switches, attachments: &Attachments) -> bool {
+    switches.write_through && attachments.current.is_some_and(|current| current.host == disk.io.me.host)
+}
+
 fn lacks_right(disk: &Disk, state: &State) -> bool {
-    state.serving().is_some_and(|owner| owner.view().is_some_and(needs_write_back) && !is_named(disk, owner))
+    let Some((owner, view)) = state.serving().and_then(|owner| Some((owner, owner.view()?))) else { return false };
+    let will_need_it = owner.head.switches.write_through && view.description().home.is_some() && state.has_writer();
+    (needs_write_back(view) || will_need_it) && !is_named(disk, owner)
 }
 
 /// Whether a takeover would name this host's session, and the owner needs that.
@@ -43,15 +50,20 @@ pub(crate) fn wants_naming(disk: &Disk, state: &State) -> bool {
 
 /// Opens a session and fences the one that the head names, whenever the owner lacks the right.
 pub(crate) async fn prepare(disk: Disk, named: Option<SessionId>) {
-    let mut backoff = Backoff::default();
+    let (mut backoff, mut shown) = (Backoff::default(), None);
     loop {
-        disk.until(|state| (lacks_right(&disk, state) && !wants_naming(&disk, state)).then_some(())).await;
+        disk.until(|state| {
+            let is_due = lacks_right(&disk, state) && !wants_naming(&disk, state);
+            shown.take_if(|_| !is_due);
+            is_due.then_some(())
+        })
+        .await;
         let prepared = match named.filter(|_| disk.session().live.get().is_some()) {
             Some(session) => fence(&disk, session).await,
             None => open_session(&disk).await,
         };
-        if let Err(trouble) = prepared {
-            disk.state().troubles.upkeep = Some(trouble);
+        shown = prepared.err().map(|trouble| disk.state().troubles.show(trouble));
+        if shown.is_some() {
             backoff.wait(&disk.io).await;
         }
         disk.notify();
@@ -87,7 +99,7 @@ async fn open(shared: &Shared, Session { live, opening }: &Session, delay: Durat
 
 pub(crate) async fn fence(disk: &Disk, session: SessionId) -> Result<(), Trouble> {
     disk.give_up_session(session);
-    disk.state().troubles.upkeep = Some(Trouble::Unfenced(session));
+    disk.change(|state| state.troubles.fencing = Some(session));
     let answer = disk.io.array(ArrayOp::Fence { session }).await;
     let home = disk.state().last_view.as_ref().and_then(|view| Some(view.description().home.as_ref()?.volume.id));
     match answer {
@@ -96,6 +108,6 @@ pub(crate) async fn fence(disk: &Disk, session: SessionId) -> Result<(), Trouble
         Err(ArrayError::StillWriting { volumes: Some(left) }) if home.is_some_and(|home| !left.contains(&home)) => {}
         Err(_) => return Err(Trouble::Unfenced(session)),
     }
-    disk.change(|state| (state.home.fenced, state.troubles.upkeep) = (Some(session), None));
+    disk.change(|state| (state.home.fenced, state.troubles.fencing) = (Some(session), None));
     Ok(())
 }

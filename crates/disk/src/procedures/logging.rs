@@ -299,6 +299,9 @@ impl Logger<'_> {
         if planted!(NoUpkeep) {
             job = job.filter(|job| job.chore() != Chore::Clean);
         }
+        if job.is_none() && counted == writer.view().position() && !needs_write_back(writer.view()) {
+            self.disk.state().troubles.job = None;
+        }
         self.owner(|owner| owner.upkeep = job.map_or(Upkeep::Idle(Some(conditions)), |job| self.spawn(job)))
     }
 
@@ -347,11 +350,11 @@ async fn run_job(disk: Disk, epoch: Epoch, job: Job, rounds: Rounds) {
     let upkeep = match result {
         None => Upkeep::Idle(None),
         Some(Ok(prepared)) => {
-            disk.state().troubles.upkeep = None;
+            disk.state().troubles.job = None;
             Upkeep::Prepared(Box::new(prepared))
         }
         Some(Err(error)) => {
-            disk.change(|state| state.troubles.upkeep = Some(error.into()));
+            disk.change(|state| state.troubles.job = Some(error.into()));
             disk.io.sleep(AFTER_FAILED_JOB).await;
             Upkeep::Idle(None)
         }

@@ -12,6 +12,7 @@ pub(crate) mod inherit;
 mod loading;
 pub(crate) mod logging;
 mod pass;
+mod probe;
 pub(crate) mod queries;
 mod read_ahead;
 pub(crate) mod reopen;

@@ -82,7 +82,7 @@ async fn through_owner(disk: &Disk, head: &Head, owner: Incarnation, query: &Que
 async fn while_closed(disk: &Disk, head: &Head, query: &Query) -> Option<Finding> {
     let opened = array::open(disk, head.base).await;
     disk.state().troubles.folder = opened.clone().err().map(Into::into);
-    let view = opened.ok()?;
+    let view = opened.inspect_err(|_| disk.notify()).ok()?;
     let finding = match query {
         Query::Read(range) => {
             let mut gathering = Gathering::new(range.start, vec![None; (range.end - range.start) as usize]);

@@ -3,7 +3,7 @@
 use super::duty::{Duty, next_duty, next_rescue, next_resignation};
 use super::takeover::take_over;
 use super::witness::{look, read_head};
-use super::{logging, rescue};
+use super::{array, logging, rescue};
 use crate::interface::command::{CommandError, Trouble};
 use crate::interface::head::{Head, Tenure};
 use crate::interface::message::Message;
@@ -17,6 +17,11 @@ use std::time::Duration;
 /// A host remembers a disk's head for this long after its last use, and meanwhile refuses logs that it supersedes.
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 
+/// Whoever has met a trouble may have given up, or got its answer in another way.
+const REVIEW_TROUBLES_EVERY: Duration = Duration::from_secs(5);
+/// A takeover that is still wanted is tried again well within this time.
+const FAILED_TAKEOVER_SHOWS_FOR: Duration = Duration::from_secs(10);
+
 /// Has the steward make one attempt, unless the caller is cancelled before that begins.
 pub(crate) async fn order(disk: &Disk, aim: Aim) -> Result<Head, CommandError> {
     let (sender, receiver) = oneshot::channel();
@@ -27,7 +32,7 @@ pub(crate) async fn order(disk: &Disk, aim: Aim) -> Result<Head, CommandError> {
 /// Lasts for as long as the host has anything to do with the disk.
 pub(crate) async fn run(disk: Disk) {
     let duties = race(race(change_heads(&disk), resign(&disk)), race(start_late_owners(&disk), rescue_orphans(&disk)));
-    race(race(duties, close_files(&disk)), wait_until_unused(&disk)).await;
+    race(race(duties, close_files(&disk)), race(review_troubles(&disk), wait_until_unused(&disk))).await;
     disk.agenda.borrow_mut().retired.push(disk.id());
     let home = disk.state().last_view.take().and_then(|view| view.description().home.clone());
     let shared = disk.shared();
@@ -94,14 +99,42 @@ async fn wait_until_unused(disk: &Disk) {
     }
 }
 
+async fn review_troubles(disk: &Disk) {
+    // Only a holder is told when the head names another session.
+    let needs_look = |state: &State| {
+        state.troubles.look.is_some() || state.owner.is_none() && state.troubles.unfenced(state.head()).is_some()
+    };
+    let unopened = |state: &State| {
+        state.head().filter(|head| head.tenure == Tenure::Closed && state.troubles.folder.is_some()).cloned()
+    };
+    loop {
+        disk.until(|state| (needs_look(state) || unopened(state).is_some()).then_some(())).await;
+        disk.io.sleep(REVIEW_TROUBLES_EVERY).await;
+        if needs_look(&disk.state()) {
+            Box::pin(look(disk)).await.ok();
+        }
+        let Some(head) = unopened(&disk.state()) else { continue };
+        if Box::pin(array::open(disk, head.base)).await.is_ok() && disk.state().head() == Some(&head) {
+            disk.state().troubles.folder = None;
+        }
+    }
+}
+
 async fn change_heads(disk: &Disk) {
     let (mut backoff, mut looked_at, mut not_before) = (Backoff::default(), Time::default(), Time::default());
     loop {
-        disk.when_due(|state| match state.orders.is_empty() {
+        let due = disk.when_due(|state| match state.orders.is_empty() {
             false => Some((Time::default(), ())),
             true => next_duty(disk, state, looked_at).map(|(at, _)| (at.max(not_before), ())),
-        })
-        .await;
+        });
+        let forget_failure = async {
+            if disk.state().troubles.takeover.is_some() {
+                disk.io.sleep(FAILED_TAKEOVER_SHOWS_FOR).await;
+                disk.state().troubles.takeover = None;
+            }
+            std::future::pending().await
+        };
+        race(due, forget_failure).await;
         disk.state().is_changing_head = true;
         let order = disk.state().orders.pop_front();
         let result = match order {

@@ -2,7 +2,7 @@
 
 use super::inherit::{Inheritance, ask_for_rescue, inherit_confirmed, while_telling_holders};
 use super::witness::{read_head, witness};
-use super::{detour, logging, reopen};
+use super::{array, detour, home, logging, probe, reopen};
 use crate::interface::command::{CommandError, Trouble};
 use crate::interface::head::{Head, HeadFormat, Switches, Tenure, VmMarks};
 use crate::interface::message::Message;
@@ -39,6 +39,13 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
     if disk.is_leaving() && plan.tenure == Wanted::Open {
         return Err(Trouble::Leaving.into());
     }
+    if disturbs_guest(disk, &head, &plan, aim) {
+        probe::run(disk).await?;
+    }
+    // Only the description says whether it has a home volume.
+    if head.tenure == Tenure::Closed && home::is_written_through_here(disk, plan.switches, &plan.attachments) {
+        array::open(disk, head.base).await.ok();
+    }
     if !matches!(aim, Aim::Tidy { .. }) {
         disk.change(|state| state.tidier = None);
     }
@@ -49,6 +56,7 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
             _ => match inherit_confirmed(disk, &head, plan.tenure == Wanted::Deleted).await {
                 // With no attachment, a holder that is only cut off can take no more writes.
                 Err(Trouble::NoHolder(_)) if plan.tenure == Wanted::Deleted => Inheritance::of(head.base),
+                Err(Trouble::NoHolder(_)) if head.is_alone => Inheritance::of(head.base),
                 log => log?,
             },
         };
@@ -78,6 +86,20 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
     tracing::debug!(disk = disk.id().0, epoch = next.epoch.number, tenure = ?next.tenure, "changed the head");
     spread(disk, &head, &next);
     Ok(next)
+}
+
+/// Whether it seals the owner under a guest that works, and that is to go on. A failover or a start has nothing to lose.
+fn disturbs_guest(disk: &Disk, head: &Head, plan: &Plan, aim: &Aim) -> bool {
+    let (state, peers) = (disk.state(), disk.peers.borrow());
+    let keeps_writer = head.attachments.current.is_some() && plan.attachments.current == head.attachments.current;
+    let works = match head.owner() {
+        Some(owner) if owner == disk.io.me => {
+            state.serving().is_some() && state.has_guest() && !head.peers().iter().any(|peer| peers.is_silent(*peer))
+        }
+        Some(owner) => peers.is_member(owner) && matches!(aim, Aim::Attach { .. } | Aim::Switch { .. }),
+        None => false,
+    };
+    keeps_writer && works
 }
 
 /// None if the head meets the aim already.
@@ -204,10 +226,11 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
         attachments_since: if keeps_attachments { head.attachments_since } else { number },
         marks: VmMarks { saved: plan.marks.saved && !replaces, ..plan.marks },
         content_since: if replaces { number } else { head.content_since },
-        home_writer: home_writer(disk, &disk.state(), newest, log, is_at_work),
+        home_writer: home_writer(disk, &disk.state(), newest, plan, log, is_at_work),
         needs_upkeep: plan.needs_upkeep && tenure == Tenure::Closed,
         // Only a reopen makes a log that no holder has had.
         undoes_strays: !log.pieces.is_empty() && (head.undoes_strays || log.source.is_none()),
+        is_alone: disk.config.replicas > 0 && matches!(&tenure, Tenure::Open { peers, .. } if peers.is_empty()),
         switches: plan.switches,
         tenure,
         format: HeadFormat::Second,
@@ -228,15 +251,23 @@ fn choose_peers(disk: &Disk, head: &Head, log: &Inheritance) -> Result<Vec<Incar
     }
 }
 
-/// S13. The head names a session only while the disk has something to write back.
-fn home_writer(disk: &Disk, state: &State, head: &Head, log: &Inheritance, is_at_work: bool) -> Option<SessionId> {
+/// S13. The head names a session only while the disk has something to write back, or is about to.
+fn home_writer(
+    disk: &Disk,
+    state: &State,
+    head: &Head,
+    plan: &Plan,
+    log: &Inheritance,
+    is_at_work: bool,
+) -> Option<SessionId> {
     let mut may_change = log.is_home_quiet || state.is_home_quiet(disk, head.home_writer);
     if planted!(HomeWithoutFence) {
         may_change = true;
     }
     let is_plain = state.last_view.as_ref().is_some_and(|view| view.description().home.is_some());
     let has_work = !log.pieces.is_empty() || state.last_view.as_ref().is_some_and(needs_write_back);
-    let wanted = disk.session().live.get().filter(|_| is_at_work && is_plain && (has_work || state.has_writer()));
+    let expects_work = state.has_writer() || home::is_written_through_here(disk, plan.switches, &plan.attachments);
+    let wanted = disk.session().live.get().filter(|_| is_at_work && is_plain && (has_work || expects_work));
     if may_change { wanted } else { head.home_writer }
 }
 

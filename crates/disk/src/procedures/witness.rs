@@ -19,7 +19,7 @@ pub(crate) async fn look(disk: &Disk) -> Result<Head, Trouble> {
     let began = disk.io.serial();
     let found = look_afresh(disk).await;
     if let Err(trouble) = &found {
-        disk.state().troubles.look = Some(trouble.clone());
+        disk.change(|state| state.troubles.look = Some(trouble.clone()));
     }
     *last = Some((began, found.clone()));
     found

@@ -6,6 +6,7 @@ use super::connection::{Access, Connection, Premise};
 use super::mirror::{Mirror, Rescue, Sealed};
 use super::owner::{Owner, completed};
 use super::shared::{Session, Shared};
+use super::troubles::Troubles;
 use crate::interface::client::{ConnectionId, Reply, RequestId};
 use crate::interface::command::{CommandError, Prospect, Trouble};
 use crate::interface::head::{Head, MarkChange, Switches};
@@ -128,27 +129,6 @@ pub(crate) enum Aim {
     },
     Delete,
     Reopen(Box<Prospect>),
-}
-
-/// Each is cleared when its work next succeeds.
-#[derive(Default)]
-pub(crate) struct Troubles {
-    pub look: Option<Trouble>,
-    pub takeover: Option<Trouble>,
-    /// Of a rescue, or of reading a closed disk.
-    pub folder: Option<Trouble>,
-    /// Only the owner sets these two.
-    pub logging: Option<Trouble>,
-    pub upkeep: Option<Trouble>,
-    /// This is never cleared, and holds nothing up.
-    pub read_failed_at: Option<Time>,
-}
-
-impl Troubles {
-    /// Whether the folder lacks something that the owner needs in order to log.
-    pub fn is_damaged(&self) -> bool {
-        matches!(self.logging, Some(Trouble::Damaged(_)))
-    }
 }
 
 /// S13.
@@ -282,7 +262,7 @@ impl Disk {
             state.last_view = owner.view().cloned().or(state.last_view.take());
             let (sealed, parts) = owner.seal(self);
             state.sealed.insert(epoch, sealed);
-            (state.troubles.logging, state.troubles.upkeep) = (None, None);
+            (state.troubles.logging, state.troubles.job) = (None, None);
             if !parts.is_empty() {
                 assert!(state.in_doubt.is_none(), "no write is numbered until the earlier ones are settled");
                 state.in_doubt = Some(InDoubt { epoch, parts, carried_by: None });
@@ -307,7 +287,14 @@ impl Disk {
             if !follows || head.owner() != Some(self.io.me) {
                 (state.stay, state.boot) = (Stay(self.io.serial()), Boot::None);
             }
-            (state.head, state.used_at, state.troubles.takeover) = (Some(head.clone()), self.io.now(), None);
+            // A lone owner renames for each step of its upkeep (S15), which is no use of the disk.
+            let only_moves_base = |known: &Head| {
+                known.is_alone && (&known.tenure, known.attachments_since) == (&head.tenure, head.attachments_since)
+            };
+            if !state.head().is_some_and(only_moves_base) {
+                state.used_at = self.io.now();
+            }
+            (state.head, state.troubles.takeover) = (Some(head.clone()), None);
             (state.troubles.look, state.troubles.folder) = (None, None);
             state.settle_doubts(self, head);
             if head.owner().is_some() && head.peers().len() >= self.config.replicas {

@@ -13,3 +13,4 @@ pub(crate) mod mirror;
 pub(crate) mod owner;
 pub(crate) mod shared;
 pub(crate) mod stream;
+pub(crate) mod troubles;

@@ -22,6 +22,8 @@ pub(crate) struct Stream {
     /// The base holds the pieces up to this one: the first, if that is empty.
     pub in_base: u64,
     followers: Vec<Follower>,
+    /// Another host may take over without a word, so there is no lease, and no mark counts (S15).
+    is_alone: bool,
     /// Every peer holds the pieces up to this one. `pending` has those after it.
     committed: u64,
     pending: VecDeque<Pending>,
@@ -71,6 +73,7 @@ impl Stream {
             log,
             base: head.base,
             followers: head.peers().iter().map(follower).collect(),
+            is_alone: head.is_alone,
             in_base,
             committed: 0,
             inherited: pieces.len() as u64,
@@ -113,7 +116,7 @@ impl Stream {
         if planted!(LeaseFromOnePeer) {
             return self.followers.iter().any(is_leased);
         }
-        self.followers.iter().all(is_leased)
+        !self.is_alone && self.followers.iter().all(is_leased)
     }
 
     /// Whether the peer has since forgotten that it held this log.
@@ -123,7 +126,7 @@ impl Stream {
 
     /// S4.
     pub fn all_have_mark(&self, position: Position) -> bool {
-        self.followers.iter().all(|follower| follower.has_mark(position))
+        !self.is_alone && self.followers.iter().all(|follower| follower.has_mark(position))
     }
 
     /// The piece must not be empty. From now on it is never withdrawn.

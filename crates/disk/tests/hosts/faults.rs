@@ -19,6 +19,7 @@ pub struct Faults {
     pub slow_link: Option<(usize, Time)>,
     /// etcd carries out this many more calls, and the last of them gets no answer.
     pub etcd_calls_left: Option<usize>,
+    pub is_etcd_full: bool,
     pub without_etcd: Vec<usize>,
     pub unfenceable: Vec<usize>,
     /// Reads of these blocks of these files fail.
@@ -41,6 +42,7 @@ pub struct Access {
     pub is_home: bool,
     pub is_write: bool,
     pub is_flush: bool,
+    pub changes_folder: bool,
 }
 
 pub struct Failure(pub ArrayError);
@@ -79,6 +81,7 @@ impl Call {
             disk,
             is_home: matches!(self, Call::Home(_)),
             is_write: matches!(self, Call::Folder(FolderOp::Write { .. }) | Call::Home(Write { .. } | Discard { .. })),
+            changes_folder: matches!(self, Call::Folder(op) if !op.only_looks()),
             is_flush: matches!(self, Call::Folder(FolderOp::Flush { .. }) | Call::Home(Flush { .. })),
         }
     }

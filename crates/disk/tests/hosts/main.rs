@@ -20,6 +20,8 @@ mod own_reads;
 mod rollbacks;
 mod shutdown;
 mod snapshots;
+mod succession;
+mod troubles;
 mod upkeep;
 
 use blockpool_block::AttachmentChange;

@@ -343,9 +343,8 @@ fn each_moment_of_the_last_host(play: impl Fn(&mut Rig)) {
     }
 }
 
-/// A known issue: once it has taken over with no peer, it is the only holder.
+/// S15.
 #[test]
-#[should_panic(expected = "ms, full: false")]
 fn a_last_host_that_hangs_at_any_moment_does_not_stop_the_disk() {
     each_moment_of_the_last_host(|rig| {
         rig.cut_off([1]);

@@ -411,7 +411,10 @@ impl<A> Site<A> {
 
     fn ask_etcd(&mut self, from: Incarnation, op: EtcdOp) -> EtcdReply {
         self.servers[machine_of(from)].traffic.etcd_ops += 1;
-        let (EtcdOp::Read { disk } | EtcdOp::ReadFurthest { disk } | EtcdOp::Raise { disk, .. }) = op;
+        let (EtcdOp::Read { disk }
+        | EtcdOp::ReadFurthest { disk }
+        | EtcdOp::TryWrite { disk }
+        | EtcdOp::Raise { disk, .. }) = op;
         if let EtcdOp::Raise { entry, .. } = op
             && self.etcd.get(&disk).is_none_or(|stored| entry.replaces(stored))
         {

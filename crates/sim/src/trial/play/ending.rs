@@ -33,9 +33,17 @@ impl World {
         self.wait_until(30, "commands", |world| world.commands.is_empty(), |_| {})?;
         // Reads of an index go on failing and hanging.
         self.wait_until(300, "reads of images", |world| world.image_reads.is_empty(), |_| {})?;
+        self.wait_until(20, "troubles to end", World::is_untroubled, |_| {})?;
         self.restore_write_through(suspended)?;
         self.live_subjects().into_iter().try_for_each(|subject| self.use_once_more(subject))?;
         self.come_to_rest()
+    }
+
+    /// An array that has gone back may have left damage for good.
+    fn is_untroubled(&self) -> bool {
+        let is_live = |id| self.subjects.iter().any(|subject| subject.id == id && !subject.is_deleted);
+        let mut disks = self.nodes.iter().flat_map(|node| &node.process).flat_map(|it| it.host.status().disks);
+        self.array.has_gone_back() || disks.all(|disk| disk.trouble.is_none() || !is_live(disk.id))
     }
 
     /// Write-through waits for a write-back, which unreadable blocks stop (D13). So after a rollback the operator

@@ -163,7 +163,7 @@ impl World {
 
     fn apply_to_etcd(&mut self, op: EtcdOp) -> EtcdReply {
         let disk = match op {
-            EtcdOp::Read { disk } | EtcdOp::ReadFurthest { disk } => disk,
+            EtcdOp::Read { disk } | EtcdOp::ReadFurthest { disk } | EtcdOp::TryWrite { disk } => disk,
             EtcdOp::Raise { disk, entry } => {
                 if self.etcd.get(&disk).is_none_or(|stored| entry.replaces(stored)) {
                     self.etcd.insert(disk, *entry);

@@ -1,0 +1,60 @@
+//! No trouble outlives its cause, or fills the array while it lasts.
+
+use crate::MIB_BLOCKS;
+use crate::faults::io_error;
+use crate::guests::read_of;
+use crate::rig::Rig;
+use blockpool_disk::Command;
+
+#[test]
+fn a_mended_array_is_no_longer_blamed() {
+    for begins_after in 0..12 {
+        let mut rig = Rig::of(3);
+        let disk = rig.create();
+        let client = rig.attach(0, disk);
+        rig.write(client, 0, 4);
+        rig.run(begins_after);
+        rig.fail(io_error(), |_| true);
+        rig.command(0, disk, Command::Delete).unwrap_err();
+        rig.run(6);
+        assert!(rig.status(0, disk).trouble.is_some());
+        rig.mend_array();
+        rig.run(15);
+        assert_eq!(rig.status(0, disk).trouble, None, "after {begins_after} s");
+    }
+}
+
+#[test]
+fn a_returned_etcd_is_no_longer_blamed() {
+    let mut rig = Rig::of(2);
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    rig.faults.etcd_calls_left = Some(0);
+    rig.cut_off([1]);
+    rig.run(2);
+    rig.submit(client, read_of(0, 1));
+    rig.run(1);
+    rig.cut_off([]);
+    rig.run(20);
+    assert!(rig.status(0, disk).trouble.is_some());
+    rig.faults.etcd_calls_left = None;
+    rig.run(10);
+    assert_eq!(rig.status(0, disk).trouble, None);
+}
+
+#[test]
+fn a_batch_that_keeps_failing_leaves_few_copies() {
+    let mut rig = Rig::of(3);
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    let mut used = vec![rig.array.used_bytes()];
+    rig.write(client, 0, MIB_BLOCKS);
+    rig.run(10);
+    used.push(rig.array.used_bytes());
+    rig.fail(io_error(), |it| it.is_flush);
+    rig.write(client, MIB_BLOCKS, MIB_BLOCKS);
+    rig.run(300);
+    assert!(rig.array.used_bytes() - used[1] <= 12 * (used[1] - used[0]));
+    rig.mend_array();
+    rig.command(0, disk, Command::Drain).unwrap();
+}
