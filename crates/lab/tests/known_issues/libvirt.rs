@@ -75,4 +75,10 @@ scripts! {
     unplugged_disk_goes_to_stale_copy, [Namespaces, Qemu], Open("the VM has flushed 'second', but the hook");
     #[ignore = "needs real libvirt"]
     unplugged_disk_skips_auto_reset, [Namespaces, Qemu], Open("' on the one that was unplugged");
+    #[ignore = "needs real libvirt"]
+    reboot_in_postcopy_deadlocks, [Namespaces, Qemu], Open("the migration has not ended 30 s after its");
+    #[ignore = "needs real libvirt"]
+    restart_on_poweroff_skips_auto_reset, [Namespaces, Qemu], Open("the guest has powered off, and the next");
+    #[ignore = "needs real libvirt"]
+    snapshot_revert_resets_its_own_disk, [Namespaces, Qemu], Open("the revert has discarded the snapshot and");
 }

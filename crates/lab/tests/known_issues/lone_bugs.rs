@@ -38,4 +38,11 @@ scripts! {
     #[ignore = "needs the programs of 0.2.0"]
     slow_copy_of_old_version_restores_mix, [], Open("the export succeeded; it lacks");
     withdrawn_rollout_returns_at_reset, [], Open("clones of good the image that was taken");
+    adopted_layered_disk_never_regains_manifest, [], Open("the drain succeeded without writing the");
+    arriving_file_is_adopted_short, [], Open("the adoption succeeded; the file has");
+    held_back_lun_returns_with_old_size, [LoopDevices], Open("nbdcopy has succeeded");
+    orphaned_log_outlasts_ten_seconds, [], Open("5 s before the power cut, and that the");
+    refused_reset_discards_disk, [], Open("these commands refused a disk as attached");
+    small_write_holds_up_all_writes, [], Open("while the array was down, a write of 512");
+    write_past_end_stops_logging, [], Open("after a write past the end was");
 }
