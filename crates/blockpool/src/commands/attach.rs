@@ -4,20 +4,18 @@
 //! and its hosts. Only the host that they ask touches the array.
 
 use super::Operator;
+use super::in_use::{ANSWER_TO_START_WITHIN, InUse};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_block::{Attachment, AttachmentChange, Refusal, Token};
 use blockpool_cluster::etcd::EtcdError;
 use blockpool_disk::{Command, CommandError, Head, MarkChange};
 use blockpool_nbd::{Address, Uri};
-use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
 use tokio::time::timeout;
 
 /// For how long an attach starts again after other commands have got in first.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
-/// A host that is dead must not hold up the start of its VMs elsewhere.
-const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub struct AttachOptions {
@@ -27,7 +25,7 @@ pub struct AttachOptions {
     pub name: Option<String>,
     pub mode: AttachMode,
     pub multi_conn: bool,
-    /// Goes ahead although an earlier attachment has a client.
+    /// Goes ahead although an earlier attachment is in use.
     pub force: bool,
     /// Made by the same rename.
     pub marks: MarkChange,
@@ -108,7 +106,7 @@ impl Operator {
             let revokes = !matches!(options.mode, AttachMode::Incoming { .. });
             if revokes
                 && !options.force
-                && let Some(user) = self.host_with_client(&head).await?
+                && let InUse::Yes(user) = self.in_use(disk, &head, ANSWER_TO_START_WITHIN).await?
             {
                 bail!("disk {disk} is in use on {user}; stop its client first, or take the disk from it with --force");
             }
@@ -127,7 +125,7 @@ impl Operator {
         };
         // Its VM then finds the name even if etcd fails first. Otherwise the host asks etcd, so a failure costs nothing.
         let announce = async { self.contacts.client(host.address).await.ok()?.expect(record).await.ok() };
-        _ = timeout(ANSWER_WITHIN, announce).await;
+        _ = timeout(ANSWER_TO_START_WITHIN, announce).await;
         let export = format!("{disk}@{token}");
         let named = options.name.map(|name| format!("{disk}@{name}"));
         let uri = Uri { address: Address::Unix(socket.into()), export: named.unwrap_or(export.clone()) };
@@ -166,22 +164,6 @@ impl Operator {
             Ok(_) | Err(CommandError::Deleted) => Ok(()),
             Err(error) => bail!("a host has refused to change the attachments of disk {disk}: {error}"),
         }
-    }
-
-    /// The name of a host where one of the disk's tokens has a client. A silent host counts as having none, which is
-    /// safe, since the caller goes on to revoke the tokens (A2).
-    pub(super) async fn host_with_client(&self, head: &Head) -> Result<Option<String>> {
-        let ask = async |attachment: &Attachment| {
-            let Some(host) = self.etcd.host(attachment.host).await? else { return Ok(None) };
-            let ask = async { self.contacts.client(host.address).await.ok()?.has_client(attachment.token).await.ok() };
-            let has_client = timeout(ANSWER_WITHIN, ask).await.ok().flatten();
-            if has_client.is_none() {
-                self.contacts.hang_up(host.address).await;
-            }
-            anyhow::Ok((has_client == Some(true)).then_some(host.name))
-        };
-        let questions = Vec::from_iter(head.attachments.iter().map(ask));
-        Ok(try_join_all(questions).await?.into_iter().flatten().next())
     }
 }
 

@@ -53,16 +53,16 @@ impl Operator {
     }
 
     /// For an operator's handover. A destination writes only once its source has stopped, unless storage is copied too.
-    pub async fn ensure_source_has_not_run(&self, disk: &str, incoming: Token) -> Result<()> {
+    pub async fn ensure_source_has_not_run(&self, disk: &str, token: Token) -> Result<()> {
         // A handover does nothing if its disk is gone (A6).
         if !self.has_disk(disk).await? {
             return Ok(());
         }
         let (rows, _) = self.look_at(vec![self.disk(disk).await?]).await?;
-        if rows.iter().flat_map(|row| &row.attachments).any(|it| it.token == incoming && it.source_has_run) {
+        if rows.iter().flat_map(|row| &row.attachments).any(|it| it.token == token && it.source_has_run) {
             bail!(
                 "the source has written to disk {disk} since the destination's writes began to wait, and those would land \
-                 on newer data; end the destination and run `blockpool disk detach {disk} {incoming}`"
+                 on newer data; end the destination and run `blockpool disk detach {disk} {token}`"
             );
         }
         Ok(())

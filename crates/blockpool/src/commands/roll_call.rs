@@ -186,7 +186,7 @@ impl Operator {
 }
 
 /// Whether the address is one of this machine's own, and nothing listens there.
-fn is_free_here(address: SocketAddr) -> bool {
+pub(super) fn is_free_here(address: SocketAddr) -> bool {
     let probe = || -> io::Result<bool> {
         let (any, socket) = match address {
             SocketAddr::V4(_) => (SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)), TcpSocket::new_v4()?),

@@ -160,10 +160,6 @@ impl HostClient {
         Ok(())
     }
 
-    pub async fn has_client(&self, token: Token) -> io::Result<bool> {
-        Ok(matches!(self.user_of(token).await?, TokenUser::Connected | TokenUser::Idle { .. }))
-    }
-
     pub async fn user_of(&self, token: Token) -> io::Result<TokenUser> {
         let Answer::User(user) = self.ask(Question::UserOf(token)).await? else { return Err(wrong_answer()) };
         Ok(user)

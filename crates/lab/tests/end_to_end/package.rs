@@ -80,3 +80,14 @@ fn the_program_reads_no_variable_of_the_environment_but_those_that_an_operator_s
     };
     assert_eq!(reads.lines().filter(|read| !is_known(read)).collect::<Vec<_>>(), [""; 0]);
 }
+
+/// systemd stops units in the reverse order.
+#[test]
+fn the_daemon_outlasts_every_managers_guests() {
+    let unit = std::fs::read_to_string(repository().join("packaging/blockpool.service")).unwrap();
+    let later =
+        Vec::from_iter(unit.lines().filter_map(|line| line.strip_prefix("Before=")).flat_map(str::split_whitespace));
+    for guests in ["libvirt-guests.service", "pve-guests.service", "pve-ha-lrm.service"] {
+        assert!(later.contains(&guests), "{guests}");
+    }
+}

@@ -1,17 +1,26 @@
 //! `disk delete` while etcd is empty and the array full, since `blockpool recover` needs room for its files.
 //!
-//! The head alone shows that a disk is unused, and its rename ends the disk for every host (D11). That head and the
-//! manifest stay, so the recovery finds an interrupted delete, and repeating it then records the name (R33).
+//! The head and the daemons show that a disk is unused, and its rename ends the disk for every host (D11).
+//! That head and the manifest stay, so the recovery finds an interrupted delete, and repeating it then records the
+//! name (R33).
 
 use super::inventory::read_manifests;
+use crate::commands::delete::lock_home;
+use crate::commands::in_use::ANSWER_TO_DISCARD_WITHIN;
 use crate::commands::last_head::{heir_of, last_after};
+use crate::commands::roll_call::is_free_here;
 use crate::commands::{first_failure, notice};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::manifests::Manifest;
+use blockpool_array::notices::{Daemon, Notices};
 use blockpool_array::{Array, ArrayConfig};
-use blockpool_block::{DiskRecord, Folder, FolderOp, FolderReply};
+use blockpool_block::{DiskId, DiskRecord, Folder, FolderOp, FolderReply};
 use blockpool_cluster::etcd::EtcdError;
+use blockpool_cluster::links::{HostClient, HostStatus};
+use blockpool_config::Config;
 use blockpool_disk::{Head, Tenure};
+use futures::future::try_join_all;
+use tokio::time::timeout;
 
 /// With this much, the recovery has room and comes first: etcd is what notices a folder that has gone back.
 const ENOUGH_BYTES: u64 = 32 << 20;
@@ -26,23 +35,56 @@ pub(super) async fn full_array(config: &ArrayConfig) -> Option<Array> {
     matches!(room, Ok(FolderReply::Room(room)) if room.free_bytes < ENOUGH_BYTES).then_some(array)
 }
 
-pub async fn delete_to_make_room(config: &ArrayConfig, names: &[String]) -> Result<()> {
-    let array = full_array(config).await.ok_or(EtcdError::Empty)?;
+pub async fn delete_to_make_room(config: &Config, names: &[String], may_pass_silent: bool) -> Result<()> {
+    let array = full_array(&config.array).await.ok_or(EtcdError::Empty)?;
     let manifests = Vec::from_iter(read_manifests(&array).await?.into_iter().flat_map(|newest| newest.content));
     let find = |name: &String| match Vec::from_iter(manifests.iter().filter(|it| it.name() == name))[..] {
         [Manifest::Disk(disk)] => Ok(disk),
         _ => bail!("etcd is empty, and the array doesn't describe exactly one disk named {name:?}; choose another"),
     };
-    let mut results = Vec::new();
+    let (daemons, mut results) = (ask_daemons(config, &array, may_pass_silent).await?, Vec::new());
     for disk in names.iter().map(find).collect::<Result<Vec<_>>>()? {
-        results.push(discard(&array, disk).await.with_context(|| format!("can't delete {} without etcd", disk.name)));
+        results.push(
+            discard(&array, disk, &daemons).await.with_context(|| format!("can't delete {} without etcd", disk.name)),
+        );
     }
     first_failure(results)?;
     notice("The space is free. Run `blockpool recover`, and then this command again, which frees the names.");
     Ok(())
 }
 
-async fn discard(array: &Array, DiskRecord { id: disk, name, home, .. }: &DiskRecord) -> Result<()> {
+/// With no etcd, only they can tell that a folder has gone back.
+async fn ask_daemons(config: &Config, array: &Array, may_pass_silent: bool) -> Result<Vec<HostStatus>> {
+    let (credentials, cluster) = (config.credentials()?, array.read_marker().await?.ok_or(EtcdError::Empty)?);
+    let daemons = Notices::new(array.clone(), cluster).signed_in().await?;
+    let ask = async |daemon: &Daemon| {
+        let question = async { HostClient::connect(daemon.address, &credentials).await?.status().await };
+        let status = timeout(ANSWER_TO_DISCARD_WITHIN, question).await.ok().and_then(Result::ok);
+        ensure!(
+            status.is_some() || may_pass_silent || !daemon.is_forwarded && is_free_here(daemon.address),
+            "nothing is deleted, since {} doesn't answer, and may still serve these disks; reconnect it, or if no VM \
+             runs on them, add --force",
+            daemon.name
+        );
+        Ok(status)
+    };
+    Ok(try_join_all(Vec::from_iter(daemons.iter().map(ask))).await?.into_iter().flatten().collect())
+}
+
+fn ensure_daemons_agree(daemons: &[HostStatus], disk: DiskId, head: &Head) -> Result<()> {
+    for daemon in daemons {
+        let mut known = daemon.host.disks.iter().filter(|it| it.id == disk).flat_map(|it| &it.head);
+        ensure!(
+            !known.any(|known| known.supersedes(head.epoch)),
+            "its folder is older than what {} knows of it, so it may be in use; choose another",
+            daemon.name
+        );
+    }
+    Ok(())
+}
+
+async fn discard(array: &Array, record: &DiskRecord, daemons: &[HostStatus]) -> Result<()> {
+    let (DiskRecord { id: disk, name, home, .. }, lock) = (record, lock_home(array, record).await?);
     let (disk, folder) = (*disk, Folder::Disk(*disk));
     let FolderReply::Head(from) = array.folder(FolderOp::ReadHead { disk }).await? else { bail!(WRONG_ANSWER) };
     let head = Head::try_from(from)?;
@@ -51,8 +93,11 @@ async fn discard(array: &Array, DiskRecord { id: disk, name, home, .. }: &DiskRe
     } else {
         let is_unused = head.tenure == Tenure::Closed && head.attachments.is_empty() && head.home_writer.is_none();
         ensure!(is_unused, "it is attached, or has not been drained; choose another");
+        ensure_daemons_agree(daemons, disk, &head)?;
         array.folder(FolderOp::SwapHead { disk, from: head.name(), to: last_after(&head, None)?.name() }).await?;
     }
+    // NFS keeps a file that this machine has open.
+    drop(lock);
     let FolderReply::Files(files) = array.folder(FolderOp::ListFiles { folder }).await? else { bail!(WRONG_ANSWER) };
     for file in files {
         array.folder(FolderOp::Delete { folder, file }).await?;
