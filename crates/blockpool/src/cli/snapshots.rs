@@ -51,8 +51,8 @@ pub enum SnapshotCommand {
         disk: String,
         /// The snapshot's name or pinned name
         name: String,
-        /// Revert an attached disk too, unless a host has a client of it. Its attachments end
-        // Saves a detach. Off, since a VM on a silent host may still use the disk. Use it when the VM is known to have
+        /// Revert an attached disk too, unless it is in use or its host doesn't answer. Its attachments end
+        // Saves a detach. Off, since a VM may be about to start on the disk. Use it when the VM is known to have
         // ended (journal/snapshots.md).
         #[arg(long)]
         force: bool,

@@ -5,10 +5,11 @@
 
 use super::Operator;
 use super::in_use::{ANSWER_TO_START_WITHIN, InUse};
+use super::list::DiskState;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_block::{Attachment, AttachmentChange, Refusal, Token};
 use blockpool_cluster::etcd::EtcdError;
-use blockpool_disk::{Command, CommandError, Head, MarkChange};
+use blockpool_disk::{Command, CommandError, MarkChange};
 use blockpool_nbd::{Address, Uri};
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
@@ -108,6 +109,17 @@ impl Operator {
                 && !options.force
                 && let InUse::Yes(user) = self.in_use(disk, &head, ANSWER_TO_START_WITHIN).await?
             {
+                // No force would get such a disk.
+                if let Some(wait) = self
+                    .look_at(vec![record])
+                    .await?
+                    .0
+                    .pop()
+                    .filter(|it| it.state == DiskState::Waiting)
+                    .and_then(|it| it.wait)
+                {
+                    bail!("disk {disk} is in use on {user}, and is {}; {}", wait.cause(), wait.next_step(disk));
+                }
                 bail!("disk {disk} is in use on {user}; stop its client first, or take the disk from it with --force");
             }
             match self.command(&record, Command::ChangeAttachments { change, marks: options.marks, seen }).await? {

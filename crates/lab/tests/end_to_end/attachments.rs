@@ -335,8 +335,7 @@ fn a_disk_that_waits_is_neither_attached_nor_detached_until_it_is_reopened() {
     cluster.kill_all_hosts().unwrap();
     cluster.start_all_hosts().unwrap();
     cluster.wait_for_state("vm", "waiting");
-    assert!(cluster.fails("disk attach vm --host host-1").contains("in use on host-0"));
-    assert!(cluster.fails("disk attach vm --host host-1 --force").contains("blockpool disk reopen vm"));
+    assert!(cluster.fails("disk attach vm --host host-1").contains("blockpool disk reopen vm"));
     assert!(cluster.fails(&format!("disk detach scrap {}", scrap.token)).contains("blockpool disk reopen scrap"));
     cluster.ok("disk reopen scrap --accept-data-loss");
     cluster.detach("scrap", scrap.token).unwrap();

@@ -7,7 +7,7 @@ scripts! {
     free_deletes_idle_vms_volume, [Qemu], Fixed;
     silent_host_loses_running_disk, [Qemu], Fixed;
     cut_off_pair_serves_deleted_disk, [Namespaces], Fixed;
-    delete_without_etcd_takes_running_disk, [LoopDevices], Open("a disk with a running VM was deleted, and");
+    delete_without_etcd_takes_running_disk, [LoopDevices], Fixed;
     forced_reset_wipes_paused_hosts_vm, [], Fixed;
     idle_vms_volume_has_no_lock, [], Fixed;
     forgotten_pair_serves_reopened_disk, [Namespaces], Fixed;

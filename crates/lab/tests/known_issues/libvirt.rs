@@ -38,7 +38,7 @@ scripts! {
     #[ignore = "needs real libvirt"]
     offline_migration_skips_auto_reset, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    daemon_stops_before_proxmox_guests, [Namespaces, Qemu], Open("the guests are still shutting down, but");
+    daemon_stops_before_proxmox_guests, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     copy_storage_migration_freezes_guest, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
