@@ -13,6 +13,13 @@ pub fn now() -> Time {
     Time { nanos: reading.tv_sec.cast_unsigned() * NANOS_PER_SECOND + reading.tv_nsec.cast_unsigned() }
 }
 
+/// Whether this machine may be a VM, whose clocks stand still while it is paused. Only an x86 processor says.
+pub fn may_stop() -> bool {
+    let processors = std::fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
+    let flags = processors.lines().find(|line| line.starts_with("flags"));
+    flags.is_none_or(|flags| flags.split_whitespace().any(|flag| flag == "hypervisor"))
+}
+
 pub fn thread_cpu_time() -> Duration {
     time::clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }

@@ -160,6 +160,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
         seed: rand::random(),
         time_of_day,
         log_interval: config.redo.interval,
+        clock_may_stop: host.clock_may_stop.unwrap_or_else(super::clock::may_stop),
         store,
     };
     let driver = Driver::new(&host.name, settings, mailbox, background)?;

@@ -77,6 +77,6 @@ pub use rescued::{find_rescue, has_rescue, keep_rescues, take_rescue};
 pub use salvage::Salvage;
 pub use settings::Settings;
 pub use snapshot::Snapshot;
-pub use upkeep::{Chore, Job, Prepared, confirm};
+pub use upkeep::{Chore, Job, Prepared, confirm, needs_checkpoint};
 pub use view::View;
 pub use writer::{Writer, create};

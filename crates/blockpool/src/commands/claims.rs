@@ -40,7 +40,7 @@ impl std::error::Error for AlreadyExists {}
 
 /// Another command holds the name's claim.
 #[derive(Debug)]
-struct Contested(String);
+pub(super) struct Contested(String);
 
 impl fmt::Display for Contested {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {

@@ -51,8 +51,7 @@ impl Operator {
         }
         self.ensure_is_whole(&file).await?;
         let source = self.drained_disk_in(&file, size_bytes).await?;
-        let path = if path == STANDARD_INPUT { path.into() } else { std::path::absolute(path)? };
-        let command = format!("image import NAME {}{}", path.display(), content.option());
+        let command = import_command(path, content)?;
         let (claims, claim) = (self.claims(), Claim::to_make(command));
         claims.make_way_for_volume(name, &claim).await?;
         let claimed = claims.take(name, &claim).await?;
@@ -60,7 +59,7 @@ impl Operator {
         let fill = async {
             let (mut raw, mut raw_bytes, bars) = (file.try_clone()?, size_bytes, self.bars);
             if is_packed {
-                let path = path.clone();
+                let path = path.to_owned();
                 let unpacked =
                     tokio::task::spawn_blocking(move || unpack(raw, &path, known_bytes, content, bars)).await?;
                 raw = unpacked.with_context(|| format!("can't import {shown}"))?;
@@ -172,6 +171,12 @@ impl Operator {
         self.claims().or_undo(claimed, prepare).await?;
         self.claims().finish(claimed, Manifest::Image(image)).await
     }
+}
+
+/// As a claim records it.
+pub(super) fn import_command(path: &Path, content: Content) -> Result<String> {
+    let path = if path == STANDARD_INPUT { path.into() } else { std::path::absolute(path)? };
+    Ok(format!("image import NAME {}{}", path.display(), content.option()))
 }
 
 /// Tells whether a path leads to this file's content, also through another mount or device.

@@ -79,6 +79,7 @@ impl Machine {
                 metrics_listen: Some(at(METRICS_PORT)),
                 sharing: true,
                 prewarm: true,
+                clock_may_stop: None,
                 polling: None,
             }),
         };

@@ -76,6 +76,9 @@ pub(crate) fn handle_question(table: &mut Table, from: Incarnation, tag: u64, lo
         (Some(disk), Question::Errand(errand)) => answer_later(disk, from, tag, async move |disk| {
             detour::run_errand(disk, errand).await.unwrap_or(Answer::NotHere(None))
         }),
+        (Some(disk), Question::Unsealed) => {
+            Some(if disk.state().mirrors.contains_key(&log.epoch) { Answer::Unsealed } else { Answer::NotHere(None) })
+        }
         (Some(disk), Question::Page { index, by_fingerprint }) => {
             Some(inherit::page(disk, log.epoch, index, by_fingerprint))
         }

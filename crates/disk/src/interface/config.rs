@@ -13,6 +13,8 @@ pub struct Config {
     pub replicas: usize,
     /// A batch is cut within this time of a commit. It bounds what the loss of every host costs.
     pub log_interval: Duration,
+    /// As in a VM that is paused. A lease may then seem to last when it has long run out, so no read rests on one alone.
+    pub clock_may_stop: bool,
     /// Epochs' nonces are drawn from it, so no two runs of any hosts may share one.
     pub seed: u64,
     /// The time since 1970 at the start. Hosts use it only to hold their latency probes at the same moment.

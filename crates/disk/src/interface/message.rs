@@ -178,6 +178,8 @@ pub enum Question {
     },
     /// For any host, and about no epoch.
     Errand(Errand),
+    /// For a peer: is this log still unsealed?
+    Unsealed,
 }
 
 /// A request to the array, from a host that has lost its own path to it.
@@ -228,6 +230,7 @@ pub enum Answer {
     Working,
     /// The host doesn't hold or serve that epoch. This is the newest head that it knows.
     NotHere(Option<Box<Head>>),
+    Unsealed,
 }
 
 /// A part of a sealed log.

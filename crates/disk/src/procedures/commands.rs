@@ -146,7 +146,9 @@ async fn drain(disk: &Disk, waits_for_fence: bool) -> Result<Head> {
         }
         let (mut head, mut position) = durable(disk, Query::Flush).await?;
         if !waits_for_fence && home::needs_fence(disk, &head) {
-            confirm_files(disk, &head, position).await?;
+            if !confirm_files(disk, &head, position).await? {
+                continue;
+            }
             raise(disk, &head, Some(position)).await?;
             return Ok(head);
         }
@@ -154,7 +156,9 @@ async fn drain(disk: &Disk, waits_for_fence: bool) -> Result<Head> {
         if disk.state().last_view.as_ref().is_none_or(|view| view.description().home.is_some()) {
             (head, position) = durable(disk, Query::WriteBackTo(position)).await?;
         }
-        confirm_files(disk, &head, position).await?;
+        if !confirm_files(disk, &head, position).await? {
+            continue;
+        }
         // D3.
         raise(disk, &head, Some(position)).await?;
         disk.io.within(SWEPT_WITHIN, disk.until(|state| (state.has_writer() || is_swept(state)).then_some(()))).await;
@@ -184,16 +188,32 @@ async fn durable(disk: &Disk, wanted: Query) -> Result<(Head, Position)> {
     }
 }
 
-/// A drain that had nothing to write has not seen whether the array has gone back. An owner that has gone on has.
-async fn confirm_files(disk: &Disk, head: &Head, position: Position) -> Result<()> {
+/// Nothing that was written shows that the array still has what came before it (D2, D13). False if the drain must begin
+/// again, because it has compared with a state that was left meanwhile.
+async fn confirm_files(disk: &Disk, head: &Head, position: Position) -> Result<bool> {
     let newest = || disk.state().serving().and_then(|owner| owner.view().cloned());
+    let own = newest();
     let confirmed = async {
-        let view = if let Some(view) = newest() { view } else { open(disk, position).await? };
+        let view = if let Some(view) = own.clone() { view } else { open(disk, position).await? };
         blockpool_store::confirm(&Array::of(disk), &view).await
     };
-    let Err(error) = confirmed.await else { return Ok(()) };
-    let has_gone_on = look(disk).await? != *head || newest().is_some_and(|view| view.position() > position);
-    if has_gone_on { Ok(()) } else { Err(error.into()) }
+    let Err(error) = confirmed.await else { return Ok(true) };
+    if look(disk).await? != *head || head.owner().is_some_and(|owner| owner != disk.io.me) {
+        return Ok(false);
+    }
+    let Some(view) = own else { return Err(error.into()) };
+    // Files are deleted, and samples overwritten, only after a later checkpoint.
+    if newest().is_none_or(|newest| newest.checkpoint() != view.checkpoint()) {
+        return Ok(false);
+    }
+    if !blockpool_store::needs_checkpoint(&Array::of(disk), &view).await {
+        return Err(error.into());
+    }
+    disk.change(|state| state.owner_of(head.epoch).map(|owner| owner.broken_trail = Some(view.checkpoint())));
+    let is_mended = |state: &mut State| {
+        state.owner_of(head.epoch).and_then(|owner| owner.view()).is_none_or(|it| it.checkpoint() != view.checkpoint())
+    };
+    disk.until(|state| is_mended(state).then_some(Ok(false))).await
 }
 
 /// A reset or revert is written only in the epoch that has removed the attachments (D12).

@@ -97,6 +97,7 @@ fn next_step(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Step)> 
         // No write comes while the folder is damaged, so no batch would show that it is whole again.
         _ if state.troubles.is_damaged() && owner.log.is_empty() => Some(at_once),
         _ if newest.is_checkpoint() => None,
+        _ if owner.broken_trail == Some(newest.view.checkpoint()) => Some(at_once),
         Upkeep::Idle(_) if conditions.is_home_awaited => Some(at_once),
         _ if !owner.log.is_empty() || disk.is_leaving() => None,
         _ => {

@@ -4,11 +4,11 @@
 //! Each waiting read has room for its largest branch, and thousands may wait. So the rare large branches are boxed.
 
 use super::array::{self, Array};
-use super::ask::ask_patiently;
+use super::ask::{REPEAT_AFTER, ask_patiently};
 use super::stored::{Gathering, survey};
 use super::witness::look;
 use crate::interface::head::{Head, Tenure};
-use crate::interface::message::{Answer, Finding, MESSAGE_BLOCKS, Query, Question};
+use crate::interface::message::{Answer, Finding, MESSAGE_BLOCKS, Message, Query, Question};
 use crate::runtime::io::Backoff;
 use crate::runtime::signal::race;
 use crate::state::disk::{Disk, State};
@@ -160,14 +160,45 @@ pub(crate) async fn as_owner(disk: &Disk, epoch: Epoch, query: &Query) -> Findin
 
 /// Ends once this host is known to have been the owner at some moment since the call (S2).
 pub(crate) async fn confirm_ownership(disk: &Disk, epoch: Epoch) {
-    let leased = disk.leased.until(|| disk.state().has_lease(disk, epoch).then_some(()));
+    let has_lease = || disk.state().has_lease(disk, epoch);
+    let leased = async {
+        loop {
+            disk.leased.until(|| has_lease().then_some(())).await;
+            if !disk.config.clock_may_stop
+                || Box::pin(disk.io.within(REPEAT_AFTER, hear_from_peers(disk, epoch))).await.is_some()
+            {
+                return;
+            }
+        }
+    };
     let found = async {
+        // Peers that have given a lease are likely to answer, and a look costs far more.
+        if disk.config.clock_may_stop && has_lease() && !peers_of(disk, epoch).is_empty() {
+            disk.io.sleep(REPEAT_AFTER).await;
+        }
         let mut backoff = Backoff::default();
         while !Box::pin(look(disk)).await.is_ok_and(|head| head.epoch == epoch) {
             backoff.wait(&disk.io).await;
         }
     };
     race(leased, found).await;
+}
+
+fn peers_of(disk: &Disk, epoch: Epoch) -> Vec<Incarnation> {
+    disk.state().owner_of(epoch).map_or_else(Vec::new, |owner| owner.head.peers().to_vec())
+}
+
+/// Ends only if there are peers, and each says that its log is unsealed. That needs no clock: a takeover seals one (S6).
+async fn hear_from_peers(disk: &Disk, epoch: Epoch) {
+    let is_unsealed = async |peer| {
+        let tag = disk.io.serial();
+        disk.io.send(peer, Message::Ask { tag, log: disk.log_id(epoch), question: Question::Unsealed });
+        matches!(disk.io.host_calls.wait(tag).await, Answer::Unsealed)
+    };
+    let answers = join_all(peers_of(disk, epoch).into_iter().map(is_unsealed)).await;
+    if answers.is_empty() || answers.contains(&false) || view_of(&disk.state(), epoch).is_none() {
+        std::future::pending().await
+    }
 }
 
 /// The log and the view are taken at one moment. If the view's files have gone or its home blocks have been rewritten

@@ -207,7 +207,8 @@ fn begin_read(disk: &Disk, state: &mut State, id: RequestId, range: BlockRange) 
     if let Some(owner) = &mut state.owner {
         read_ahead::note_need(disk, owner, &range);
     }
-    if let Some(owner) = state.owner.as_ref().filter(|owner| state.has_lease(disk, owner.head.epoch))
+    if !disk.config.clock_may_stop
+        && let Some(owner) = state.owner.as_ref().filter(|owner| state.has_lease(disk, owner.head.epoch))
         && !state.awaits_replacement()
         && state.connections.get(&id.connection).is_some_and(Connection::may_be_served)
         && let Some(view) = owner.view().filter(|view| range.end <= view.description().blocks())

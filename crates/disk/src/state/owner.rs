@@ -28,6 +28,8 @@ pub(crate) struct Owner {
     pub hurried: u64,
     /// All who wait for the home volume need at least this position there. None until it has been logged.
     pub awaited_at_home: Option<Position>,
+    /// A header since this checkpoint is lost, so no other host could open the disk until there is a later one.
+    pub broken_trail: Option<Position>,
     /// When its last batch ended.
     pub logged_at: Time,
     pub alterations: VecDeque<Alteration>,
@@ -90,6 +92,7 @@ impl Owner {
             // Inherited writes have waited already, and a disk that keeps moving must still be logged.
             hurried: stream.inherited(),
             awaited_at_home: None,
+            broken_trail: None,
             stream,
             logged_at: Time::default(),
             alterations: VecDeque::new(),

@@ -74,6 +74,7 @@ impl Rig {
                 me: Incarnation { run, ..incarnation(host) },
                 replicas,
                 log_interval: Duration::from_secs(5),
+                clock_may_stop: false,
                 seed: u64::from(run - 1) << 32 | host as u64,
                 time_of_day: Duration::ZERO,
                 store: Settings { codec: Codec::Raw, ..Settings::default() },

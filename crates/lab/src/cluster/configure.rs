@@ -27,25 +27,28 @@ impl Layout {
             addresses.extend(ip.is_loopback().then(|| Ipv4Addr::LOCALHOST.to_string()));
             authority.enrol(role, &node.to_string(), &addresses, &self.credentials(node))?;
         }
-        let stays_cold = !self.spec.prewarm && self.spec.hosts > 0 && self.knows_prewarming()?;
-        fs::write(self.operator_config(), self.config(None, false)?.to_string())?;
+        let mut switched_off = Vec::new();
+        for (key, is_off) in [("host.prewarm", !self.spec.prewarm), ("host.clock_may_stop", self.spec.is_bare_metal)] {
+            switched_off.extend((is_off && self.spec.hosts > 0 && self.knows(key)?).then(|| format!("{key}=false")));
+        }
+        fs::write(self.operator_config(), self.config(None, &[])?.to_string())?;
         for index in 0..self.spec.hosts {
-            fs::write(self.host_config(Node::Host(index)), self.config(Some(index), stays_cold)?.to_string())?;
+            fs::write(self.host_config(Node::Host(index)), self.config(Some(index), &switched_off)?.to_string())?;
         }
         Ok(())
     }
 
-    /// The programs of 0.2.0 or earlier would refuse the setting.
-    fn knows_prewarming(&self) -> Result<bool> {
+    /// Earlier programs would refuse a setting that they don't know.
+    fn knows(&self, key: &str) -> Result<bool> {
         if self.spec.programs.is_none() {
             return Ok(true);
         }
         let help = Command::new(self.programs.join("blockpool")).args(["help", "host"]).output();
-        Ok(String::from_utf8_lossy(&help.context("can't run blockpool")?.stdout).contains("host.prewarm"))
+        Ok(String::from_utf8_lossy(&help.context("can't run blockpool")?.stdout).contains(key))
     }
 
     /// A host's, or the operator's.
-    fn config(&self, host: Option<usize>, stays_cold: bool) -> Result<Table> {
+    fn config(&self, host: Option<usize>, switched_off: &[String]) -> Result<Table> {
         let credentials = host.map_or(self.credentials(OPERATOR), |index| self.credentials(Node::Host(index)));
         let endpoints: Vec<String> = self.etcd_members().map(|member| self.etcd_info(member).endpoint).collect();
         let mut config = toml! {
@@ -57,8 +60,7 @@ impl Layout {
         };
         config.insert("array".to_owned(), self.array_section(host.map(Node::Host)).into());
         config.extend(host.map(|index| ("host".to_owned(), self.host_section(index).into())));
-        let cold = stays_cold.then(|| "host.prewarm=false".to_owned());
-        for setting in cold.iter().chain(&self.spec.settings) {
+        for setting in switched_off.iter().chain(&self.spec.settings) {
             let parsed = setting.parse().ok();
             lay_over(&mut config, parsed.with_context(|| format!("{setting:?} is not TOML, such as a.b=\"c\""))?);
         }

@@ -26,6 +26,9 @@ pub struct LabSpec {
     /// lab is cold, and its array is read only for its clients. Turn it on to see the product as it is installed.
     #[serde(default)]
     pub prewarm: bool,
+    /// The hosts trust their clocks even if this machine is a VM. It is for measurements, which stand for real hosts.
+    #[serde(default)]
+    pub is_bare_metal: bool,
     /// Each process in a network namespace, so that it can be cut off. Needs root.
     pub namespaces: bool,
     /// Lines of TOML such as `host.sharing=false`, laid over every host's configuration.
@@ -72,6 +75,7 @@ impl Default for LabSpec {
             failure_domains: None,
             sharing: true,
             prewarm: false,
+            is_bare_metal: false,
             namespaces: false,
             settings: Vec::new(),
             programs: None,

@@ -77,6 +77,7 @@ impl Setup {
             array,
             backend: self.backend,
             sharing: self.against != Rival::PerHost,
+            is_bare_metal: true,
             prewarm: self.conditions.start == Start::Overnight,
             namespaces: matches!(self.scenario, Scenario::StormCut | Scenario::Isolation),
             settings: self.settings.clone(),

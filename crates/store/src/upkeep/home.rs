@@ -177,10 +177,20 @@ async fn segments_that_fit<I: Io>(
 /// So it may also fail for a view that is no longer the newest.
 pub async fn confirm(io: &impl Io, view: &View) -> Result<()> {
     let files = view.files(io, Purpose::Logging);
-    let trail = side_by_side(view.0.trail.iter().map(|position| crate::batch::confirm(files, *position, false)));
-    trail.await.into_iter().collect::<Result<()>>()?;
+    confirm_trail(files, view).await.into_iter().collect::<Result<()>>()?;
     let Some(volume) = view.home() else { return Ok(()) };
     compare(files, volume, &earlier_samples(files, view, LISTED_SAMPLES).await).await
+}
+
+/// Whether the folder has the view's last batch, but not all headers before it. Its writer has those in memory, and a
+/// checkpoint makes them needless.
+pub async fn needs_checkpoint(io: &impl Io, view: &View) -> bool {
+    let found = confirm_trail(view.files(io, Purpose::Logging), view).await;
+    found.last().is_some_and(Result::is_ok) && found.iter().any(Result::is_err)
+}
+
+async fn confirm_trail(files: Files<'_, impl Io>, view: &View) -> Vec<Result<()>> {
+    side_by_side(view.0.trail.iter().map(|position| crate::batch::confirm(files, *position, false))).await
 }
 
 /// Blocks of earlier passes that haven't been written since, newest first. They show a volume that has gone back,

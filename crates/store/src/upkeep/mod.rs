@@ -11,6 +11,6 @@ mod job;
 
 pub(crate) use clean::is_due as is_cleaning_due;
 pub(crate) use edit::merge;
-pub use home::confirm;
+pub use home::{confirm, needs_checkpoint};
 pub(crate) use job::Ticket;
 pub use job::{Chore, Job, Prepared};

@@ -7,9 +7,11 @@ use super::BLOCK;
 use super::backup::FromFolder;
 use super::disk::{Source, StoredDisk, Tolerance};
 use super::own_array::is_same_folder;
+use crate::commands::claims::{AlreadyExists, Contested};
 use crate::commands::disk_names::Heir;
 use crate::commands::folders::{CheckedImage, NewFolder, Storage};
 use crate::commands::image_names::UsedName;
+use crate::commands::import::import_command;
 use crate::commands::limits::{KEPT_NAME_CHARS, check_name, check_size};
 use crate::commands::{Content, NameReuse, Operator, notice};
 use anyhow::{Context, Result, bail, ensure};
@@ -17,6 +19,12 @@ use blockpool_block::Image;
 use blockpool_cluster::etcd::{Claim, Claimed, Named};
 use blockpool_disk::{Head, Switches};
 use blockpool_store::{Description, Home};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// A name is free for a moment while one command takes it from another.
+const HANDED_OVER_WITHIN: Duration = Duration::from_secs(30);
 
 pub struct Restore {
     /// The disk's name in the backup.
@@ -139,13 +147,15 @@ async fn find_or_restore_image(operator: &Operator, restore: &Restore, disk: &St
     };
     // `--reuse-name` is the operator's word for the disk's name, and not for the image's plain one.
     for (name, reuse) in names.iter().zip([NameReuse::Refuse, operator.name_reuse]) {
+        // In this order, since another restore's import claims the name before it makes the volume.
+        let has_volume = operator.array.has(name).await?;
         match operator.etcd.name(name).await?.map(|found| found.named) {
             Some(Named::Image(image)) => match if_wanted(image).await {
                 Ok(None) | Err(_) => continue,
                 found => return found,
             },
             Some(Named::Disk(_)) => continue,
-            None if operator.array.has(name).await? => continue,
+            None if has_volume && operator.array.has(name).await? => continue,
             Some(Named::Claimed(_)) | None => {}
         }
         let bad_blocks: u64 = wanted.bad_blocks().await.iter().map(|range| range.end - range.start).sum();
@@ -162,6 +172,11 @@ async fn find_or_restore_image(operator: &Operator, restore: &Restore, disk: &St
         }
         match operator.import_image_with(name, &file, Content::AsItIs, reuse).await {
             Err(error) if error.is::<UsedName>() && *name == names[0] => continue,
+            Err(error) if error.is::<Contested>() || error.is::<AlreadyExists>() => {
+                if !await_import(operator, name, &file).await? {
+                    return Err(error);
+                }
+            }
             imported => imported.with_context(|| format!("its image {old} is gone, and can't be restored"))?,
         }
         notice(&format!("the disk's image {old} was gone, and has been restored as {name} with a new pinned name"));
@@ -169,4 +184,21 @@ async fn find_or_restore_image(operator: &Operator, restore: &Restore, disk: &St
         return imported.map(Some).with_context(|| format!("{} has changed while it was read", file.display()));
     }
     bail!("its image {old} is gone, and something else has its names")
+}
+
+/// A restore of another clone of the image takes this one's import for an interrupted one, and does it instead.
+/// False if some other command has the name.
+async fn await_import(operator: &Operator, name: &str, file: &Path) -> Result<bool> {
+    let (command, mut claimed_at, mut has_said) = (import_command(file, Content::AsItIs)?, Instant::now(), false);
+    loop {
+        match operator.etcd.name(name).await?.map(|found| found.named) {
+            Some(Named::Claimed(claim)) if claim.command == command => claimed_at = Instant::now(),
+            Some(named) => return Ok(matches!(named, Named::Image(_))),
+            None => ensure!(claimed_at.elapsed() < HANDED_OVER_WITHIN, "the other restore of {name} has failed"),
+        }
+        if !std::mem::replace(&mut has_said, true) {
+            notice(&format!("waiting for another restore to bring {name} back; if that is interrupted, repeat it"));
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
 }
