@@ -144,21 +144,19 @@ async fn drain(disk: &Disk, waits_for_fence: bool) -> Result<Head> {
         if check_not_served_elsewhere(disk).await?.tenure != Tenure::Closed {
             own(disk).await?;
         }
-        let (mut head, mut position) = durable(disk, Query::Flush).await?;
-        if !waits_for_fence && home::needs_fence(disk, &head) {
-            if !confirm_files(disk, &head, position).await? {
-                continue;
-            }
+        let flushed = durable(disk, Query::Flush).await?;
+        if !waits_for_fence && home::needs_fence(disk, &flushed.0) {
+            let (head, position) = confirmed(disk, Query::Flush, flushed).await?;
             raise(disk, &head, Some(position)).await?;
             return Ok(head);
         }
-        // Every later owner is asked for the same position, so the drain doesn't wait for what those are given to write.
-        if disk.state().last_view.as_ref().is_none_or(|view| view.description().home.is_some()) {
-            (head, position) = durable(disk, Query::WriteBackTo(position)).await?;
-        }
-        if !confirm_files(disk, &head, position).await? {
-            continue;
-        }
+        let (head, position) = if disk.state().last_view.as_ref().is_none_or(|view| view.description().home.is_some()) {
+            // Every later owner is asked for the same position, so the drain doesn't wait for what those are given.
+            let wanted = Query::WriteBackTo(flushed.1);
+            confirmed(disk, wanted.clone(), durable(disk, wanted).await?).await?
+        } else {
+            confirmed(disk, Query::Flush, flushed).await?
+        };
         // D3.
         raise(disk, &head, Some(position)).await?;
         disk.io.within(SWEPT_WITHIN, disk.until(|state| (state.has_writer() || is_swept(state)).then_some(()))).await;
@@ -188,8 +186,16 @@ async fn durable(disk: &Disk, wanted: Query) -> Result<(Head, Position)> {
     }
 }
 
-/// Nothing that was written shows that the array still has what came before it (D2, D13). False if the drain must begin
-/// again, because it has compared with a state that was left meanwhile.
+/// Asks again until the answer is one whose files the array has.
+async fn confirmed(disk: &Disk, wanted: Query, (mut head, mut position): (Head, Position)) -> Result<(Head, Position)> {
+    while !confirm_files(disk, &head, position).await? {
+        (head, position) = durable(disk, wanted.clone()).await?;
+    }
+    Ok((head, position))
+}
+
+/// Nothing that was written shows that the array still has what came before it (D2, D13). False if it has compared with
+/// a state that was left meanwhile.
 async fn confirm_files(disk: &Disk, head: &Head, position: Position) -> Result<bool> {
     let newest = || disk.state().serving().and_then(|owner| owner.view().cloned());
     let own = newest();
@@ -198,7 +204,7 @@ async fn confirm_files(disk: &Disk, head: &Head, position: Position) -> Result<b
         blockpool_store::confirm(&Array::of(disk), &view).await
     };
     let Err(error) = confirmed.await else { return Ok(true) };
-    if look(disk).await? != *head || head.owner().is_some_and(|owner| owner != disk.io.me) {
+    if look(disk).await? != *head || own.is_none() && durable(disk, Query::Flush).await?.1 > position {
         return Ok(false);
     }
     let Some(view) = own else { return Err(error.into()) };

@@ -83,6 +83,7 @@ impl Up {
             failure_domains: self.failure_domains,
             sharing: !self.no_sharing,
             prewarm: self.prewarm,
+            is_bare_metal: false,
             namespaces: self.namespaces,
             settings: self.settings,
             programs: self.programs,

@@ -16,7 +16,7 @@ scripts! {
     lost_index_hangs_all_clones, [], Open("a clone's first read, after 60 s");
     restored_array_lacks_session_to_fence, [], Open("the disk can't be reopened although its");
     idle_vm_never_frees_trimmed_space, [], Open("two minutes after a drain, a disk with no");
-    parallel_restores_abort_each_other, [], Open("of 8 disks are restored");
+    parallel_restores_abort_each_other, [], Fixed;
     readers_of_closed_disks_flood_etcd, [], Open("requests to etcd, and");
     second_restore_in_place_is_refused, [], Fixed;
     sound_compressed_images_are_refused, [], Fixed;

@@ -3,7 +3,7 @@
 use super::*;
 
 scripts! {
-    drain_passes_broken_trail, [], Open("no host has crashed; a write that was");
+    drain_passes_broken_trail, [], Fixed;
     full_destination_empties_incremental, [Root], Fixed;
     #[ignore = "needs the programs of 0.2.0"]
     second_upgrade_keeps_first_ones_folder, [], Fixed;
@@ -19,7 +19,7 @@ scripts! {
     backup_reconnects_to_later_snapshot, [], Fixed;
     cut_compressed_qcow2_is_imported, [], Fixed;
     drain_without_hosts_passes_old_volume, [], Open("the drain succeeded, and the volume lacks");
-    frozen_host_serves_old_read, [Namespaces], Open("old bytes in a read that began after the");
+    frozen_host_serves_old_read, [Namespaces], Fixed;
     resumed_host_overwrites_drained_writes, [Fuse], Fixed;
     #[ignore = "needs the programs of 0.2.0"]
     release_copies_image_unchecked, [], Fixed;
