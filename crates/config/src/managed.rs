@@ -18,6 +18,7 @@ const ENDPOINTS: &str = "endpoints.json";
 const SEAT: &str = "seat.json";
 const SEAT_LOCK: &str = "seat.lock";
 const REVOKED: &str = "revoked.json";
+const TRACE: &str = "trace.json";
 const VAULT_SECRET: &str = "vault-secret.json";
 
 /// The section `[etcd.managed]`.
@@ -108,6 +109,15 @@ impl Managed {
 
     pub fn set_revoked(&self, revoked: &BTreeSet<Serial>) -> Result<(), TlsError> {
         self.write(REVOKED, revoked, PUBLIC)
+    }
+
+    /// The last one that this host's daemon has left on the array.
+    pub fn trace(&self) -> Result<Option<u64>, TlsError> {
+        self.read(TRACE)
+    }
+
+    pub fn set_trace(&self, trace: u64) -> Result<(), TlsError> {
+        self.write(TRACE, &trace, PUBLIC)
     }
 
     /// Unseals the authority on the array. It is written last, so a host that has it is set up.

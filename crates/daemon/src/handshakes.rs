@@ -139,6 +139,7 @@ impl Handshakes {
                 Ok(mishap) => mishap.map_or(Ok(()), |mishap| Err(mishap.to_string())),
                 Err(error) => Err(error.to_string()),
             })),
+            Question::SeesVisit(visit) => Some(Answer::SeesVisit(self.array.sees_visit(visit).await)),
             Question::Refuse(revoked) => {
                 self.gate.revoke(revoked);
                 Some(Answer::Noted)

@@ -4,6 +4,7 @@ use super::addresses::Addresses;
 use super::background_io::{BackgroundIo, BackgroundStats};
 use super::catalog::Catalog;
 use super::compute::Compute;
+use super::copies::{self, Tracer};
 use super::driver::Driver;
 use super::fence_agent::{self, FenceAgent};
 use super::former_owners::FormerOwners;
@@ -15,7 +16,7 @@ use super::mailbox::{Event, Mailbox};
 use super::recovery::Presence;
 use super::sweeper::{Stranded, Sweeper};
 use super::users::Users;
-use super::{idle_users, image_list, managed, metrics, name, process, revocations};
+use super::{idle_users, image_list, managed, metrics, name, process, progress, revocations};
 use anyhow::{Context, anyhow};
 use blockpool_array::notices::{Daemon, Notices};
 use blockpool_array::{Array, ArrayConfig, Error as ArrayFailure};
@@ -61,7 +62,8 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
 
     let (etcd, cluster) = find_cluster(config, &credentials).await?;
     managed::start_chores(config, &etcd);
-    let array = find_array(&etcd, cluster, config, host).await?;
+    // Hosts that start together ask each other about the array, and must not wait for answers.
+    let array = name::hanging_up(&listeners.port, find_array(&etcd, cluster, config, host, &credentials)).await?.0?;
     let (store, ()) = tokio::join!(store_settings(&array), close_to_others(&array));
     let is_free = async |last: &HostEntry| name::check_is_free(last, host, &listeners.port, &credentials).await;
     until_etcd_answers(async || name::check_may_set_replicas(&etcd, config.replicas, &host.name, &is_free).await)
@@ -95,6 +97,11 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
         mailbox: mailbox.clone(),
     };
     tokio::spawn(sweeper.run(membership.members()));
+    tokio::spawn(progress::tell_etcd(me, etcd.clone(), mailbox.clone()));
+    tokio::spawn(copies::follow_visits(etcd.clone(), array.clone()));
+    let (notices, managed) = (Notices::new(array.clone(), cluster), config.etcd.managed.clone());
+    let tracer = Tracer { notices, name: host.name.clone(), managed, turn: Arc::default() };
+    tokio::spawn(tracer.clone().run());
     if host.prewarm {
         tokio::spawn(image_list::follow(me, etcd.clone(), membership.members(), mailbox.clone()));
     }
@@ -130,6 +137,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
         mailbox: mailbox.clone(),
         membership,
         presence,
+        tracer,
         own_revocation: tokio::spawn(revocations::follow(etcd.clone(), gate.clone())),
         nbd,
         nbd_socket: host.nbd_socket.clone(),
@@ -204,7 +212,13 @@ async fn find_cluster(config: &Config, credentials: &Credentials) -> anyhow::Res
 ///
 /// One that has joined before doesn't wait for an array that is silent, since that is when other hosts' writes most
 /// need its memory. It still does nothing on the array until it has found the marker again.
-async fn find_array(etcd: &Etcd, cluster: ClusterId, config: &Config, host: &HostConfig) -> anyhow::Result<Array> {
+async fn find_array(
+    etcd: &Etcd,
+    cluster: ClusterId,
+    config: &Config,
+    host: &HostConfig,
+    credentials: &Credentials,
+) -> anyhow::Result<Array> {
     let daemon = blockpool_array::Host {
         name: host.name.clone(),
         address: host.advertised().to_string(),
@@ -213,6 +227,7 @@ async fn find_array(etcd: &Etcd, cluster: ClusterId, config: &Config, host: &Hos
         writer_arguments: vec!["writer".into()],
     };
     let array = Array::for_host(&config.array, cluster, daemon);
+    copies::compare_with_others(&array, &host.name, etcd, credentials);
     let seen = wait_for_array(etcd, &array, host).await?;
     if until_etcd_answers(async || etcd.host_named(&host.name).await).await?.is_none() {
         name::check_number_is_own(&Notices::new(array.clone(), cluster), &host.name).await?;
@@ -312,6 +327,7 @@ struct Departure {
     mailbox: Mailbox,
     membership: Membership,
     presence: Presence,
+    tracer: Tracer,
     own_revocation: JoinHandle<()>,
     nbd: JoinSet<()>,
     nbd_socket: PathBuf,
@@ -338,8 +354,15 @@ impl Departure {
         self.membership.set_leaving();
         let _ = std::fs::remove_file(&self.nbd_socket);
         self.nbd.shutdown().await;
-        self.leave(outcome.is_ok()).await;
-        _ = tokio::join!(self.membership.leave(), self.presence.end(), end_sessions(&self.array), sleep(LAST_WORDS));
+        let mark = timeout(VISIT_TIMEOUT, progress::mark_old_folders(&self.array, &self.mailbox));
+        _ = tokio::join!(self.leave(outcome.is_ok()), mark);
+        _ = tokio::join!(
+            self.membership.leave(),
+            self.presence.end(),
+            self.tracer.leave_last_trace(),
+            end_sessions(&self.array),
+            sleep(LAST_WORDS)
+        );
         tracing::info!("left");
         self.mailbox.post(Event::Exit);
         outcome

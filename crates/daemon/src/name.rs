@@ -76,7 +76,7 @@ pub async fn check_may_set_replicas(
 }
 
 /// Hangs up on whoever calls this daemon meanwhile, as it would if it had not started. Also says whether anyone did.
-async fn hanging_up<T>(port: &TcpListener, calls: impl Future<Output = T>) -> Result<(T, bool)> {
+pub async fn hanging_up<T>(port: &TcpListener, calls: impl Future<Output = T>) -> Result<(T, bool)> {
     let mut has_arrived = false;
     let hang_up = async {
         while port.accept().await.is_ok() {

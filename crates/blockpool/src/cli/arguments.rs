@@ -74,6 +74,11 @@ pub enum Command {
         // data. Use it unless the folder came from a backup (journal/recovering-names-only.md).
         #[arg(long)]
         folder_is_current: bool,
+        /// Take an array that is older than the one which this host has last used
+        // Gains a site from a snapshot or a backup. Off, since every disk loses its later writes. Use it when the array
+        // has been put back on purpose (journal/bugs/recover-accepts-former-array.md).
+        #[arg(long)]
+        allow_older: bool,
     },
     /// Convert a drained and stopped cluster of version 0.2.0
     ///

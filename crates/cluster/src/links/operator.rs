@@ -5,7 +5,7 @@ use super::health::ArrayHealth;
 use super::hello::{CallFor, greet};
 use super::traffic::{ExportTraffic, Reads};
 use crate::tls::{Credentials, Serial};
-use blockpool_block::{DiskId, DiskRecord, Fingerprint, Image, Incarnation, SessionId, Token, Volume};
+use blockpool_block::{DiskId, DiskRecord, Fingerprint, Image, Incarnation, SessionId, Token, VisitId, Volume};
 use blockpool_disk::{Command, CommandError, Outcome};
 use blockpool_host::DiskBoot;
 use serde::{Deserialize, Serialize};
@@ -103,6 +103,8 @@ pub enum Question {
     Refuse(Vec<Serial>),
     /// What did this disk's latest guests on this host read first?
     Boots(DiskId),
+    /// Does the directory that this host uses as the array have this visit (R19)?
+    SeesVisit(VisitId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -118,6 +120,8 @@ pub enum Answer {
     /// With what is wrong, in words.
     Inspected(Result<(), String>),
     Boots(Vec<DiskBoot>),
+    /// None if the host's own mount fails, or has been replaced.
+    SeesVisit(Option<bool>),
 }
 
 type Asked = (Question, oneshot::Sender<Answer>);
@@ -199,6 +203,11 @@ impl HostClient {
     pub async fn boots(&self, disk: DiskId) -> io::Result<Vec<DiskBoot>> {
         let Answer::Boots(boots) = self.ask(Question::Boots(disk)).await? else { return Err(wrong_answer()) };
         Ok(boots)
+    }
+
+    pub async fn sees_visit(&self, visit: VisitId) -> io::Result<Option<bool>> {
+        let Answer::SeesVisit(sees) = self.ask(Question::SeesVisit(visit)).await? else { return Err(wrong_answer()) };
+        Ok(sees)
     }
 
     pub async fn image_checked(&self, image: Image) -> io::Result<()> {

@@ -3,16 +3,16 @@
 use super::*;
 
 scripts! {
-    host_logs_into_copy_of_array, [], Open("no host has crashed; the drain exited with");
+    host_logs_into_copy_of_array, [], Fixed;
     reopen_ignores_living_owners_mark, [], Fixed;
     rescue_into_old_folder_loses_writes, [], Fixed;
-    restart_on_copy_splits_array, [], Open("midway; durably flushed bytes that the");
+    restart_on_copy_splits_array, [], Fixed;
     slow_copy_goes_back_to_snapshot, [], Fixed;
     export_steps_back_after_failover, [], Fixed;
-    reopen_hides_lost_durable_writes, [], Open("durably flushed bytes that a reopen has");
-    quiet_reopen_leaves_plain_disk_damaged, [], Open("after a reopen that showed no damage, a");
-    recover_accepts_former_array, [Namespaces], Open("drained bytes for which a guest reads");
-    recover_forgets_what_holders_knew, [], Open("with its old token and no reopen, the VM's");
+    reopen_hides_lost_durable_writes, [], Fixed;
+    quiet_reopen_leaves_plain_disk_damaged, [], Fixed;
+    recover_accepts_former_array, [Namespaces], Fixed;
+    recover_forgets_what_holders_knew, [], Fixed;
     restore_from_array_forgets_drain, [], Fixed;
     export_from_array_passes_old_folder, [], Fixed;
     right_folder_is_taken_for_old, [], Fixed;

@@ -115,6 +115,7 @@ impl Io for Draft {
         | Read { folder, .. }
         | ReadBack { folder, .. }
         | Length { folder, .. }
+        | Rename { folder, .. }
         | Delete { folder, .. } = &mut op
         {
             *folder = Folder::Draft(folder.disk());
