@@ -52,9 +52,8 @@ impl Operator {
             };
             // The record that selected the disk may have been behind its folder.
             let judge_if_selected = async |head: &Head, record: &DiskRecord| {
-                let next = record.next_origin.as_ref().filter(|_| head.switches.auto_reset);
-                let is_selected =
-                    parent.is_none_or(|parent| record.origin.iter().chain(next).any(|it| it.id == parent));
+                let is_selected = parent
+                    .is_none_or(|parent| record.origin.iter().chain(&record.next_origin).any(|it| it.id == parent));
                 if is_selected { judge(head).await } else { Ok(Reset::Never) }
             };
             self.reset(disk, image.as_ref(), judge_if_selected).await
@@ -139,6 +138,8 @@ impl Operator {
             // This comes before the record, which therefore shows the image of any reset that this head has begun.
             let head = self.head(disk).await?;
             let Reading { stored, mut record, .. } = self.read_disk(disk, None).await?;
+            // Only an auto-reset follows a rollout later. On another disk, an interrupted command has left this.
+            record.next_origin.take_if(|_| !head.switches.auto_reset);
             let verdict = judge(&head, &record).await?;
             if verdict == Reset::Never {
                 self.write_record(&stored, record, None).await?;

@@ -37,7 +37,7 @@ scripts! {
     rotten_image_blocks_every_restore, [], Open("a sound backup can't be restored");
     #[ignore = "needs the programs of 0.2.0"]
     slow_copy_of_old_version_restores_mix, [], Open("the export succeeded; it lacks");
-    withdrawn_rollout_returns_at_reset, [], Open("clones of good the image that was taken");
+    withdrawn_rollout_returns_at_reset, [], Fixed;
     adopted_layered_disk_never_regains_manifest, [], Open("the drain succeeded without writing the");
     arriving_file_is_adopted_short, [], Open("the adoption succeeded; the file has");
     held_back_lun_returns_with_old_size, [LoopDevices], Open("nbdcopy has succeeded");
