@@ -1,6 +1,6 @@
 # The hook goes by facts, and not by guesses
 
-**The problem.** Testers showed 35 bugs round [the hook](libvirt-hook.md). Most had one of two causes. It guessed from one note for each VM whether `prepare` was a boot, a migration or a restore.
+**The problem.** Testers showed 38 bugs round [the hook](libvirt-hook.md). Most had one of two causes. It guessed from one note for each VM whether `prepare` was a boot, a migration or a restore.
 And it inferred from leftover tokens whether a reset was due. Unless it says otherwise, an option below was dropped by reasoning, and not by a run. Runs used libvirt 11.3, and 9.0 for two scripts.
 
 ## What is `prepare` called for?
@@ -11,7 +11,7 @@ And it inferred from leftover tokens whether a reset was due. Unless it says oth
 |---|---|
 | A note that expires, as before | Two restores share it, and a start within 30 s of an offline migration takes it |
 | No stamp means offline | `migrate --xml` has none either |
-| Decide at `started`, by QEMU's `-incoming` | Too late: the reset and the attach come before QEMU. Kept as a last guard, which is meant for `snapshot-revert` |
+| Decide at `started`, by QEMU's `-incoming` | Too late: the reset and the attach come before QEMU. Kept as a last guard, for `snapshot-revert` |
 | Refuse a stamp with no announcement | That is also `virsh dumpxml` and then `virsh create` |
 | **A serial number that the ledger honours once, and that is not in the stored definition** | Chosen |
 

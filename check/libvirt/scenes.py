@@ -173,6 +173,20 @@ def memory_snapshot(stage: Stage) -> None:
 
 
 @scene
+def memory_snapshot_is_reverted(stage: Stage) -> None:
+    """libvirt calls no `restore` for that. And a save straight after a snapshot must still differ from it."""
+    memory, no_disks = stage.work / "memory", ["--diskspec", "vda,snapshot=no", "--diskspec", "vdb,snapshot=no"]
+    stage.here.virsh("snapshot-create-as", VM, "before", "--memspec", memory, *no_disks).succeeds()
+    stage.here.virsh("save", VM, stage.work / "saved").succeeds()
+    stage.here.virsh("restore", memory).fails(CHANGED)
+    stage.here.virsh("restore", stage.work / "saved").succeeds()
+    stage.assert_works()
+    stage.here.virsh("snapshot-revert", VM, "before").fails("a snapshot of the memory alone")
+    stage.assert_detached()
+    stage.here.virsh("start", VM).succeeds()
+
+
+@scene
 def source_libvirt_dies(stage: Stage) -> None:
     """In the middle of a migration, which its successor then gives up."""
     migration = stage.slow_migration()

@@ -1,4 +1,4 @@
-//! Whether memory that comes from elsewhere may run on a disk. Nothing here changes a disk.
+//! Whether a VM may have a disk. Nothing here changes a disk.
 
 use super::domain::{Domain, Layer};
 use super::stamp::Stamp;
@@ -18,6 +18,15 @@ pub const OLD_LIBVIRT: &str = "libvirt before 10.5 doesn't tell its hooks that a
 const QCOW2_V3: &[u8] = b"QFI\xfb\0\0\0\x03";
 /// The last byte of the header's `autoclear_features`, whose lowest bit says that it has bitmaps.
 const BITMAPS_BYTE: usize = 95;
+
+pub fn for_boot(domain: &Domain, Wanted { disk, layer, .. }: &Wanted, head: &Head) -> Result<AttachMode> {
+    ensure!(
+        !(domain.restarts_on_poweroff && head.switches.auto_reset && layer.is_written()),
+        "disk {disk} has auto-reset, but with <on_poweroff>restart</on_poweroff> libvirt tells of no shutdown, so the next \
+         user would get the last one's data; remove that setting, and start the VM again after each shutdown"
+    );
+    Ok(AttachMode::Start)
+}
 
 pub async fn for_restore(
     site: &Site,

@@ -36,7 +36,7 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
     let judge = async |wanted: &Wanted| {
         let (disk, head) = (&wanted.disk, operator.head_of(&wanted.disk).await?);
         let mode = match announcement {
-            None => AttachMode::Start,
+            None => admission::for_boot(domain, wanted, &head)?,
             Some(Announcement { way: Way::Restore, from }) => {
                 admission::for_restore(site, &operator, domain, disk, &head, from).await?
             }
@@ -55,7 +55,12 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
         site.ledger.note_unstarted(vm, &unstarted.borrow())
     };
     let newcomer = Newcomer { site, operator: &operator, vm, note_undo: &note_undo };
+    // A revert ends the VM, and starts it from the snapshot's XML, which has the stamp of that time.
+    let has_live_xml = domain.stamp.serial.map(|serial| files.is_defined_with(serial)).transpose()? == Some(false);
     let attach = async |(wanted, (mode, head)): (&Wanted, (AttachMode, Head))| match announcement {
+        None if has_live_xml && head.attachments.last_writer == Some(vm.ended_for_snapshot()) => {
+            newcomer.attach(wanted, Token(rand::random()), mode, &head).await
+        }
         None => newcomer.attach_afresh(wanted).await,
         Some(_) => {
             // A later hook may have added the disk.

@@ -87,6 +87,7 @@ fn step_for(site: &Site, domain: &Domain, held @ Held { disk, token }: &Held, re
         "-" => Parting { last_writer: memory, may_be_saved: memory.is_some(), ..ended },
         // A libvirt that has died at the end of a save says one of these afterwards.
         "unknown" | "crashed" | "daemon" => Parting { last_writer: unconfirmed(&domain.stamp, held), ..ended },
+        "from-snapshot" | "from snapshot" => Parting { last_writer: Some(domain.uuid.ended_for_snapshot()), ..ended },
         _ => ended,
     })
 }

@@ -2,7 +2,7 @@
 
 use super::stamp::{Announcement, NAMESPACE, Stamp};
 use anyhow::{Context, Result, ensure};
-use blockpool_block::AttachmentName;
+use blockpool_block::{AttachmentName, Token};
 use quick_xml::Reader;
 use quick_xml::events::Event;
 use roxmltree::{Document, Node};
@@ -18,6 +18,8 @@ pub struct Uuid(String);
 pub struct Domain {
     pub uuid: Uuid,
     pub sources: Vec<Source>,
+    /// libvirt then takes a shutdown for a reboot, and calls no hook.
+    pub restarts_on_poweroff: bool,
     pub stamp: Stamp,
     pub announcement: Option<Announcement>,
     /// The XML before and after the place of the stamp.
@@ -76,7 +78,9 @@ impl Domain {
         };
         let around_stamp = [[&xml[..place.start], open].concat(), [close, &xml[place.end..]].concat()];
         let (stamp, announcement) = element.map(Stamp::parse).transpose()?.unwrap_or_default();
-        Ok(Domain { uuid, sources, stamp, announcement, around_stamp })
+        let on_poweroff = child(root, "on_poweroff").and_then(|it| it.text());
+        let restarts_on_poweroff = on_poweroff.is_some_and(|action| action.contains("restart"));
+        Ok(Domain { uuid, sources, restarts_on_poweroff, stamp, announcement, around_stamp })
     }
 
     pub fn xml_with_stamp(&self, element: &str) -> String {
@@ -150,6 +154,13 @@ impl Layer {
 
 fn child<'a, 'input>(node: Node<'a, 'input>, name: &str) -> Option<Node<'a, 'input>> {
     node.children().find(|child| child.has_tag_name(name))
+}
+
+impl Uuid {
+    /// The last writer of this VM's disks after libvirt has ended it for a snapshot.
+    pub fn ended_for_snapshot(&self) -> Token {
+        Token(u64::from_le_bytes(blake3::hash(self.as_bytes()).as_bytes().as_chunks().0[0]))
+    }
 }
 
 impl FromStr for Uuid {

@@ -4,7 +4,7 @@ use super::arrival::Newcomer;
 use super::disk_xml::DiskXml;
 use super::domain::{Domain, Layer};
 use super::wanted::Wanted;
-use super::{virsh, watch};
+use super::{admission, virsh, watch};
 use crate::commands::AttachMode;
 use crate::manager::ending::{end, end_each};
 use crate::manager::ledger::{Held, Step};
@@ -39,6 +39,7 @@ pub async fn plug(config: &Path, vm: &str, request: &DiskXml, is_persistent: boo
     };
     let newcomer = Newcomer { site: &site, operator: &operator, vm: &uuid, note_undo: &note_undo };
     let wanted = Wanted { disk: disk.clone(), name, layer: Layer::Raw };
+    admission::for_boot(&domain, &wanted, &head)?;
     let plugged = async {
         if is_its_own {
             newcomer.attach(&wanted, Token(rand::random()), AttachMode::Start, &head).await?;

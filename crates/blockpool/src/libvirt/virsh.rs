@@ -37,6 +37,11 @@ pub fn is_arriving(vm: &Uuid) -> Result<bool, VirshError> {
     Ok(matches!(&*state(vm)?, "paused (starting up)" | "paused (migrating)"))
 }
 
+/// The guest runs here, while some of its memory is still on the source.
+pub fn is_in_postcopy(vm: &Uuid) -> Result<bool, VirshError> {
+    Ok(state(vm)?.starts_with("running (post-copy"))
+}
+
 pub fn is_paused_by_user(vm: &Uuid) -> Result<bool, VirshError> {
     Ok(state(vm)? == "paused (user)")
 }

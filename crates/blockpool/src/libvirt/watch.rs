@@ -5,7 +5,7 @@ use super::domain::{Domain, Uuid};
 use super::stamp::Stamp;
 use super::virsh::{self, Event, Events, VirshError};
 use super::wanted::Wanted;
-use crate::commands::Operator;
+use crate::commands::{Handover, Operator};
 use crate::manager::background::{log, spawn};
 use crate::manager::ending::end_all;
 use crate::manager::ledger::{Held, Step};
@@ -85,6 +85,14 @@ impl Watcher<'_> {
             waiter = self.disk_with_waiting_write(operator).await?;
             polls = if waiter.is_some() { polls + 1 } else { 0 };
             sleep(POLL).await;
+        }
+        // The source can never run again (A6). Waiting for its end could hang: QEMU serves no monitor while it resets a
+        // device that has a write waiting.
+        if self.is_wanted()? && virsh::is_in_postcopy(self.vm)? {
+            let operator = self.site.operator().await?;
+            for Held { disk, token } in self.site.ledger.held(self.vm)? {
+                operator.handover(&disk, Handover::To(token)).await?;
+            }
         }
         Ok(())
     }

@@ -14,7 +14,7 @@ use crate::runtime::io::Backoff;
 use crate::runtime::signal::race;
 use crate::state::disk::{Aim, Disk, State};
 use crate::state::owner::Alteration;
-use blockpool_block::{AttachmentChange, Folder, FolderOp};
+use blockpool_block::{AttachmentChange, Folder, FolderOp, Refusal};
 use blockpool_store::{Change, Description, Epoch, Position, View};
 use futures::channel::oneshot;
 use std::time::Duration;
@@ -230,6 +230,10 @@ async fn alter(disk: &Disk, change: Change, seen: u32) -> Result<Head> {
     let mut head = if replaces_content(&change) { insist(disk, Aim::Clear { seen }).await? } else { own(disk).await? };
     if matches!(change, Change::Snapshot { .. }) && head.content_since > seen {
         return Err(CommandError::Replaced);
+    }
+    // Its QEMU keeps the size of its handshake, and would take all that the source writes beyond that for zeros.
+    if let (Change::Grow { .. }, Some(incoming)) = (&change, head.attachments.incoming) {
+        return Err(CommandError::Refused(Refusal::AlreadyIncoming(incoming)));
     }
     loop {
         let result = alter_in(disk, &head, change.clone()).await;

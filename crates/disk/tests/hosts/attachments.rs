@@ -303,3 +303,12 @@ fn a_destinations_write_of_the_same_bytes_is_not_answered_on_a_dead_peers_lease(
     rig.write(destination, 0, 4);
     assert!(rig.outlives_power_cut_and_reopen(disk, 4));
 }
+
+#[test]
+fn a_disk_does_not_grow_while_it_has_an_incoming_token() {
+    let (mut rig, disk, ..) = running_guest();
+    let seen = rig.head(disk).attachments_since;
+    rig.attach_incoming(1, disk);
+    let grow = Command::Alter { change: blockpool_store::Change::Grow { size_bytes: 1 << 36 }, seen };
+    assert!(matches!(rig.command(0, disk, grow), Err(CommandError::Refused(_))));
+}

@@ -54,31 +54,31 @@ scripts! {
     #[ignore = "needs real libvirt"]
     reboot_forgets_detach_of_saved_vm, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    growth_during_migration_reads_zeros, [Namespaces, Qemu], Open("the guest reads zeros");
+    growth_during_migration_reads_zeros, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    migration_from_older_libvirt_hangs, [Namespaces, Qemu], Open("but its write has waited for 30 s, since");
+    migration_from_older_libvirt_hangs, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    mistyped_config_drops_handover, [Namespaces, Qemu], Open("and the file is mended, but the guest's");
+    mistyped_config_drops_handover, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    qemu_death_in_restore_resets_disk, [Namespaces, Qemu], Open("the guest never ran, but the failed");
+    qemu_death_in_restore_resets_disk, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    restore_failing_after_started_is_lost, [Namespaces, Qemu], Open("the guest never ran, but its memory can't");
+    restore_failing_after_started_is_lost, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    restore_ignores_read_only_disk, [Namespaces, Qemu], Open("the memory is resumed on a disk that has");
+    restore_ignores_read_only_disk, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    restore_with_later_xml_resumes_stale_memory, [Namespaces, Qemu], Open("the file is restored a second time: the");
+    restore_with_later_xml_resumes_stale_memory, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    save_before_handover_is_lost, [Namespaces, Qemu], Open("nothing has run on the disk since the save");
+    save_before_handover_is_lost, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    shutdown_under_older_libvirt_skips_auto_reset, [Namespaces, Qemu], Open("the next user boots from a disk that holds");
+    shutdown_under_older_libvirt_skips_auto_reset, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    unplugged_disk_goes_to_stale_copy, [Namespaces, Qemu], Open("the VM has flushed 'second', but the hook");
+    unplugged_disk_goes_to_stale_copy, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    unplugged_disk_skips_auto_reset, [Namespaces, Qemu], Open("' on the one that was unplugged");
+    unplugged_disk_skips_auto_reset, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    reboot_in_postcopy_deadlocks, [Namespaces, Qemu], Open("the migration has not ended 30 s after its");
+    reboot_in_postcopy_deadlocks, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    restart_on_poweroff_skips_auto_reset, [Namespaces, Qemu], Open("the guest has powered off, and the next");
+    restart_on_poweroff_skips_auto_reset, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    snapshot_revert_resets_its_own_disk, [Namespaces, Qemu], Open("the revert has discarded the snapshot and");
+    snapshot_revert_resets_its_own_disk, [Namespaces, Qemu], Fixed;
 }

@@ -119,3 +119,14 @@ fn a_disk_does_not_grow_during_a_migration() {
     source.release("migrated");
     cluster.ok(&grow);
 }
+
+#[test]
+fn a_guest_writes_as_soon_as_it_runs_in_postcopy() {
+    let cluster = cluster();
+    let [source, destination] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    destination.launch(Some("migrate"), &source.start()).unwrap();
+    destination.put("state", "running (post-copy)");
+    DISKS.iter().for_each(|disk| destination.connect(disk).write(0, &[1; 512]));
+    source.release("migrated");
+    destination.assert_writes(2);
+}

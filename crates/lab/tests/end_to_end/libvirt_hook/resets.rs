@@ -103,3 +103,31 @@ fn nothing_resets_a_disk_under_an_overlay() {
     libvirt.start();
     assert_eq!(bytes_of_disks(&cluster)[0], 101);
 }
+
+#[test]
+fn a_revert_to_a_snapshot_keeps_the_disk_and_a_boot_after_a_halting_one_does_not() {
+    let cluster = cluster_of_clones();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS);
+    let snapshot = libvirt.start();
+    libvirt.assert_writes(1);
+    for _ in 0..2 {
+        libvirt.release("from-snapshot");
+        libvirt.launch(None, &snapshot).unwrap();
+        assert_eq!(bytes_of_disks(&cluster), [1, 1]);
+    }
+    libvirt.release("from-snapshot");
+    libvirt.start();
+    assert_eq!(bytes_of_disks(&cluster), [100, 1]);
+}
+
+#[test]
+fn a_vm_whose_shutdowns_would_go_unseen_gets_no_disk_with_auto_reset() {
+    let cluster = cluster_of_clones();
+    let [marked, other] = [0, 1].map(|host| {
+        let libvirt = Libvirt::new(&cluster, host, &DISKS[host..]);
+        let xml = libvirt.xml("").replace("<devices>", "<on_poweroff>restart</on_poweroff><devices>");
+        libvirt.calls(&xml, &LAUNCH).map(drop)
+    });
+    assert_refused(marked, "on_poweroff");
+    other.unwrap();
+}
