@@ -11,7 +11,7 @@ And it inferred from leftover tokens whether a reset was due. Unless it says oth
 |---|---|
 | A note that expires, as before | Two restores share it, and a start within 30 s of an offline migration takes it |
 | No stamp means offline | `migrate --xml` has none either |
-| Decide at `started`, by QEMU's `-incoming` | Too late: the reset and the attach come before QEMU. Kept as a last guard, for `snapshot-revert` |
+| Decide at `started`, by QEMU's `-incoming` | Too late: the reset and the attach come before QEMU. Kept as a last guard. It was meant for `snapshot-revert`, but a run showed that libvirt refuses that for network disks |
 | Refuse a stamp with no announcement | That is also `virsh dumpxml` and then `virsh create` |
 | **A serial number that the ledger honours once, and that is not in the stored definition** | Chosen |
 

@@ -174,16 +174,14 @@ def memory_snapshot(stage: Stage) -> None:
 
 @scene
 def memory_snapshot_is_reverted(stage: Stage) -> None:
-    """libvirt calls no `restore` for that. And a save straight after a snapshot must still differ from it."""
+    """libvirt refuses that by itself. A save straight after the snapshot must still differ from it."""
     memory, no_disks = stage.work / "memory", ["--diskspec", "vda,snapshot=no", "--diskspec", "vdb,snapshot=no"]
     stage.here.virsh("snapshot-create-as", VM, "before", "--memspec", memory, *no_disks).succeeds()
     stage.here.virsh("save", VM, stage.work / "saved").succeeds()
     stage.here.virsh("restore", memory).fails(CHANGED)
     stage.here.virsh("restore", stage.work / "saved").succeeds()
     stage.assert_works()
-    stage.here.virsh("snapshot-revert", VM, "before").fails("a snapshot of the memory alone")
-    stage.assert_detached()
-    stage.here.virsh("start", VM).succeeds()
+    stage.here.virsh("snapshot-revert", VM, "before").fails("not supported")
 
 
 @scene
