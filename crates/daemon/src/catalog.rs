@@ -5,7 +5,7 @@ use super::clock;
 use super::log_limit::LogLimit;
 use super::mailbox::{Event, Mailbox};
 use super::opened::{Opened, Opening};
-use blockpool_block::{Attachment, DiskRecord, HostId, Image, Volume, VolumeName};
+use blockpool_block::{Attachment, DiskId, DiskRecord, HostId, Image, Volume, VolumeName};
 use blockpool_cluster::etcd::{Etcd, EtcdError, Named};
 use blockpool_disk::{Command, CommandError, Head, Outcome, Tenure};
 use blockpool_host::Export;
@@ -23,6 +23,7 @@ const WAIT_FOR_NEWS: Duration = Duration::from_secs(30);
 /// A disk that takes longer to describe itself may be waiting. Its client is let in, and waits with its first request.
 const DESCRIBE_WITHIN: Duration = Duration::from_millis(500);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const LOOK_FOR_END_EVERY: Duration = Duration::from_secs(1);
 const NAMES_AT_ONCE: usize = 32;
 /// Each request to etcd takes buffers, and stands in the way of those that disks wait for.
 const LISTINGS_AT_ONCE: usize = 8;
@@ -85,6 +86,16 @@ impl Catalog {
         withdrawn.iter().for_each(|name| drop(state.seen.remove(name)));
         state.opening.retain(|_, opening| opening.strong_count() > 0);
         state.opening.iter().map(|(name, opening)| (name.clone(), opening.strong_count())).collect()
+    }
+
+    /// Ends once the disk has been deleted or released.
+    pub async fn until_ended(self, disk: DiskId) {
+        loop {
+            sleep(LOOK_FOR_END_EVERY).await;
+            if matches!(self.etcd.witness(disk).await, Ok(Some(it)) if it.head.tenure == Tenure::Deleted) {
+                return;
+            }
+        }
     }
 
     pub fn expect(&self, record: DiskRecord) {

@@ -224,13 +224,25 @@ impl Handshakes {
         if name.contains('/') && !name.contains('@') {
             Box::pin(self.remember_reader(name)).await?;
         }
-        let (info, mut opened) = self.catalog.open(name).await?;
+        let (mut info, mut opened) = self.catalog.open(name).await?;
         if let Some(home) = opened.home() {
             opened.home_lock = Some(self.home_locks.take(home).await?);
         }
         let (process, token) = (self.process, opened.access.token());
         if let Some(disk) = opened.disk() {
-            let note = Note { process, export: name.into(), disk, token, home: opened.home().cloned() };
+            // A reader doesn't keep a disk from being released, so it must not keep the volume locked either.
+            if token.is_none() {
+                opened.home_lock = opened.home_lock.map(|lock| lock.until(self.catalog.clone().until_ended(disk)));
+            }
+            let (home, size_bytes) = (opened.home().cloned(), info.size_bytes);
+            let mut note = Note { process, export: name.into(), disk, token, home, size_bytes };
+            // QEMU keeps the size that it had when it connects again, and aborts if it is then offered less.
+            if let Some(Some(guess)) = opened.guessed_size()
+                && let Some(before) = self.users.size_known_to(&note)
+            {
+                let offered = before.max(size_bytes);
+                (info.size_bytes, note.size_bytes, *guess) = (offered, offered, offered..=u64::MAX);
+            }
             let visit = Box::pin(self.users.admit(note)).await;
             opened.visit = Some(visit.map_err(|why| self.catalog.log_refusal(&opened.name, why))?);
         }

@@ -21,6 +21,21 @@ type Attempt = Option<Result<(), Error>>;
 #[derive(Clone)]
 pub struct HomeLock(watch::Receiver<Attempt>);
 
+impl HomeLock {
+    /// A share that is also given up at that end.
+    pub fn until(self, end: impl Future<Output = ()> + Send + 'static) -> HomeLock {
+        let (wanted, share) = watch::channel(None);
+        tokio::spawn(async move {
+            tokio::select! {
+                () = wanted.closed() => {}
+                () = end => {}
+            }
+            drop(self);
+        });
+        HomeLock(share)
+    }
+}
+
 #[derive(Clone)]
 pub struct HomeLocks {
     array: Array,

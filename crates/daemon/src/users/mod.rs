@@ -77,6 +77,19 @@ impl Users {
         Ok(visit)
     }
 
+    /// The size that this client was told before a daemon ended its connection.
+    pub fn size_known_to(&self, note: &Note) -> Option<u64> {
+        let who =
+            |it: &Note| Some((it.process, it.disk, it.token)).filter(|_| it.process.is_some() || it.token.is_some());
+        let asker = who(note)?;
+        self.state()
+            .users
+            .values()
+            .filter(|it| it.is_awaited && who(&it.note) == Some(asker))
+            .map(|it| it.note.size_bytes)
+            .max()
+    }
+
     /// For a token that has no connection.
     pub fn awaited_user(&self, token: Token) -> TokenUser {
         self.user(|it| it.is_awaited && it.note.token == Some(token))
@@ -146,8 +159,9 @@ impl State {
             });
         }
         let number = known.unwrap_or_else(rand::random);
-        self.users.entry(number).or_insert_with(|| User { note: note.clone(), visits: 0, is_awaited: false }).visits +=
-            1;
+        let user =
+            self.users.entry(number).or_insert_with(|| User { note: note.clone(), visits: 0, is_awaited: false });
+        (user.visits, user.note.size_bytes) = (user.visits + 1, note.size_bytes);
         Ok(number)
     }
 

@@ -20,6 +20,7 @@ pub struct Note {
     pub disk: DiskId,
     pub token: Option<Token>,
     pub home: Option<Volume>,
+    pub size_bytes: u64,
 }
 
 enum Job {
@@ -89,10 +90,11 @@ fn carry_out(folder: &Path, boot: &str, job: Job) -> io::Result<()> {
     match job {
         Job::Put(number, note, _done) => {
             let (path, partial) = (folder.join(number.to_string()), folder.join("partial"));
-            if path.exists() {
+            let content = serde_json::to_vec(&(boot, note))?;
+            if fs::read(&path).is_ok_and(|noted| noted == content) {
                 return Ok(());
             }
-            fs::write(&partial, serde_json::to_vec(&(boot, note))?).and_then(|()| fs::rename(partial, path))
+            fs::write(&partial, content).and_then(|()| fs::rename(partial, path))
         }
         Job::Remove(number) => fs::remove_file(folder.join(number.to_string())),
     }

@@ -278,11 +278,13 @@ async fn alter_in(disk: &Disk, head: &Head, change: Change) -> Result<()> {
         Some(())
     });
     let position = written.await.map_err(|_| Trouble::Contended)??;
-    if head.is_alone {
-        // S15.
+    // It also counts as the next head's base, when a takeover has come between or the owner is alone (S15).
+    let inherited = async {
         let base = disk.until(|state| state.head().filter(|next| next.supersedes(epoch)).map(|next| next.base)).await;
-        return if base.epoch() == epoch && base >= position { Ok(()) } else { Err(Trouble::Contended.into()) };
-    }
+        // A peer's rescue may rest on an earlier mark.
+        let has_it = base.epoch() == epoch && base >= position && (head.is_alone || !base.is_rescue());
+        if has_it { Ok(()) } else { Err(Trouble::Contended.into()) }
+    };
     let counted = async {
         let is_recorded =
             |state: &mut State| (state.owner_of(epoch)?.marks.as_ref()?.recorded() >= position).then_some(());
@@ -290,7 +292,7 @@ async fn alter_in(disk: &Disk, head: &Head, change: Change) -> Result<()> {
         confirm_ownership(disk, epoch).await;
         Ok(())
     };
-    race(counted, disk.until(|state| state.owner_of(epoch).is_none().then_some(Err(Trouble::Contended.into())))).await
+    race(counted, inherited).await
 }
 
 /// D11.

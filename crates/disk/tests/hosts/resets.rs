@@ -120,3 +120,19 @@ fn a_client_that_was_told_a_guessed_size_is_served_only_if_that_is_right() {
     rig.write(writer, 0, 1);
     rig.assert_written(reader, 0, 1);
 }
+
+#[test]
+fn a_reset_that_a_start_interrupts_succeeds_just_if_it_has_taken_effect() {
+    let mut outcomes = Vec::new();
+    for millis in 0..150 {
+        let mut rig = Rig::of(3);
+        let disk = written_disk(&mut rig);
+        let resetting = rig.begin(0, disk, reset(&rig, disk));
+        rig.run_millis(millis);
+        let client = rig.start(1, disk);
+        let is_done = rig.finish(resetting).is_ok();
+        assert_eq!(is_done, !rig.reads_within(10, client, 4), "after {millis} ms");
+        outcomes.push(is_done);
+    }
+    assert!(outcomes.contains(&true) && outcomes.contains(&false));
+}

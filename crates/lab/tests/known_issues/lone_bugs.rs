@@ -42,7 +42,7 @@ scripts! {
     arriving_file_is_adopted_short, [], Open("the adoption succeeded; the file has");
     held_back_lun_returns_with_old_size, [LoopDevices], Open("nbdcopy has succeeded");
     orphaned_log_outlasts_ten_seconds, [], Open("5 s before the power cut, and that the");
-    refused_reset_discards_disk, [], Open("these commands refused a disk as attached");
+    refused_reset_discards_disk, [], Fixed;
     small_write_holds_up_all_writes, [], Open("while the array was down, a write of 512");
-    write_past_end_stops_logging, [], Open("after a write past the end was");
+    write_past_end_stops_logging, [], Fixed;
 }

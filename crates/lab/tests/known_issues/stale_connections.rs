@@ -10,6 +10,6 @@ scripts! {
     drain_confirms_writes_lost_by_reopen, [Fuse], Fixed;
     flush_confirms_given_up_writes, [], Fixed;
     interrupted_revert_offers_old_size, [], Fixed;
-    restored_etcd_crashes_grown_vm, [], Open("QEMU was offered the disk's former size");
-    released_volume_stays_locked, [], Open("30 s after the release, QEMU still can't");
+    restored_etcd_crashes_grown_vm, [], Fixed;
+    released_volume_stays_locked, [], Fixed;
 }
