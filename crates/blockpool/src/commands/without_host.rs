@@ -3,7 +3,7 @@
 use super::Operator;
 use super::folders::{Storage, open_closed};
 use super::last_head::next_epoch;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use blockpool_block::{AttachmentChange, DiskRecord};
 use blockpool_disk::{Command, Head, MarkChange, Tenure, Witness};
 
@@ -59,9 +59,17 @@ impl Operator {
                 return Ok(None);
             }
         }
-        let is_done = change.is_some()
-            || open_closed(&self.array, disk.id, &next).await?.is_written_back()
-            || disk.home.is_none();
-        Ok(is_done.then_some(next))
+        if change.is_some() {
+            return Ok(Some(next));
+        }
+        let view = open_closed(&self.array, disk.id, &next).await?;
+        let confirmed = blockpool_store::confirm(&Storage::of(&self.array), &view).await;
+        // A host may have started meanwhile, and gone on.
+        if confirmed.is_err() && self.heads_of(disk.id).await?.current() != Some(&next) {
+            return Ok(None);
+        }
+        confirmed
+            .with_context(|| format!("the files of disk {} are damaged or old; put the right ones back", disk.name))?;
+        Ok((view.is_written_back() || disk.home.is_none()).then_some(next))
     }
 }

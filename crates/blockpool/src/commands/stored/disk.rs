@@ -107,7 +107,13 @@ async fn open_in(
             if !old.is_linked || from.volume.is_some() {
                 from.place_volume(&backup, &old.volume, false)?;
             }
-            let content = Content::Old(old.open(&storage).await?.into());
+            let content = old.open(&storage).await?;
+            ensure!(
+                from.trusts_files || !old.has_unlisted_data(&storage, &content).await?,
+                "its volume has writes that its redo log lacks, as when it is copied later; if you know that both are of \
+                 one instant, add --trust-files"
+            );
+            let content = Content::Old(content.into());
             StoredDisk { storage, description: old.description(), switches: old.switches, content }
         }
     };

@@ -12,6 +12,7 @@ use crate::commands::disk_names::Heir;
 use crate::commands::folders::{CheckedImage, NewFolder, Storage};
 use crate::commands::image_names::UsedName;
 use crate::commands::import::import_command;
+use crate::commands::index::ChangedImage;
 use crate::commands::limits::{KEPT_NAME_CHARS, check_name, check_size};
 use crate::commands::{Content, NameReuse, Operator, notice};
 use anyhow::{Context, Result, bail, ensure};
@@ -136,7 +137,12 @@ async fn find_or_restore_image(operator: &Operator, restore: &Restore, disk: &St
         if let Ok(image) = operator.image(name).await
             && image.id == origin.id
         {
-            return operator.ensure_unchanged(&image).await.map(|()| Some(image));
+            match operator.ensure_unchanged(&image).await {
+                Err(error) if error.is::<ChangedImage>() => {
+                    notice(&format!("the disk can't rest on its image: {error}"))
+                }
+                checked => return checked.map(|()| Some(image)),
+            }
         }
     }
     let file = restore.from.place_image(backup, origin)?;

@@ -80,6 +80,28 @@ impl OldDisk {
         }
         Ok(OldContent { volume, redo_log, log })
     }
+
+    /// Whether a volume that began empty has data where the redo log knows of no write. It is then the newer of the two,
+    /// or has writes that were given up after a power cut.
+    pub async fn has_unlisted_data(&self, storage: &Storage, content: &OldContent) -> Result<bool> {
+        const BLOCK: u64 = BLOCK_BYTES as u64;
+        let began_empty = self.is_linked || self.image.is_none();
+        let (written, mut next, end) = (&content.log.written, 0, self.description().blocks());
+        while began_empty && next < end {
+            let listed = first_run(written, next).unwrap_or(end..end);
+            while next < listed.start
+                && let Some(start) = storage.next_data(&self.volume, next * BLOCK).await?.map(|at| at / BLOCK)
+                && start < listed.start
+            {
+                next = listed.start.min(start + BLOCKS_PER_READ);
+                if storage.blocks(&self.volume, start..next).await.is_ok_and(|read| !read.iter().all(Block::is_zero)) {
+                    return Ok(true);
+                }
+            }
+            next = listed.end;
+        }
+        Ok(false)
+    }
 }
 
 pub struct OldContent {

@@ -1,4 +1,4 @@
-//! What an upgrade must find out before it locks version 0.2.0 out.
+//! What an upgrade must find out before it locks version 0.2.0 out, and an export before it reads that version's backup.
 
 use super::*;
 use blockpool_lab::abilities::Ability;
@@ -103,4 +103,16 @@ fn a_disk_that_has_lost_its_manifest_is_not_left_behind() {
     let identity = identity_of(&cluster, "linked");
     tool("find").arg(cluster.volumes_dir()).args(["-name", &format!("_manifest.{identity}.*"), "-delete"]).succeeds();
     assert_is_refused(&cluster, "upgrade --without-etcd", "_redo.linked.");
+}
+
+#[test]
+fn a_backup_whose_volume_is_newer_than_its_redo_log_is_not_exported() {
+    let cluster = unpacked();
+    for disk in ["plain", "linked"] {
+        overwrite(cluster.path(&format!("drained/{disk}")), 3 << 20, 4096);
+        let export = format!("disk export {disk} {} --from {}", cluster.path(disk), cluster.path("drained"));
+        assert!(cluster.fails(&export).contains("writes that its redo log lacks"));
+        cluster.ok(&format!("{export} --trust-files"));
+        assert_same(disk, &read(&cluster, disk), &read(&cluster, &format!("read/{disk}")));
+    }
 }

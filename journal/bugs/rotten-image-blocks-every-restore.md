@@ -1,0 +1,13 @@
+# A rotten image blocked every restore
+
+**Found by** a model, as the tester `operator`.
+
+**How it showed.** One bad bit in the cluster's image kept its clones from being restored, even from a sound backup.
+
+**Cause.** The restore gave up at the image's check.
+
+**Fix.** It goes on as if the image were gone.
+
+**Test.** The script of this name.
+
+**Cost.** None.
