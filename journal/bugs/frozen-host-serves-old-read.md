@@ -10,4 +10,4 @@
 
 **Test.** The script of this name.
 
-**Cost.** In a VM, a round trip for each read of a disk, and the loss of the fast path. Not measured.
+**Cost.** In a VM, a round trip for each read of a disk. Not measured.

@@ -6,7 +6,7 @@
 
 **Cause.** The restore gave up at the image's check.
 
-**Fix.** It goes on as if the image were gone.
+**Fix.** With `--skip-bad-blocks` or `--image` it goes on as if the image were gone. Otherwise it names those.
 
 **Test.** The script of this name.
 

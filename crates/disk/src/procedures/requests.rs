@@ -1,19 +1,20 @@
 //! Takes a client's requests (A3 to A5), and answers them.
 
 use super::boots;
-use super::queries::{query, read};
+use super::queries::{confirm_ownership, query, read};
 use super::read_ahead;
 use super::stored::Gathering;
 use super::{snapshots, writes};
 use crate::interface::client::{ConnectionId, Export, Reply, Request, RequestId, blocks_of};
 use crate::interface::head::Switches;
 use crate::interface::message::{Finding, MESSAGE_BLOCKS, Query};
+use crate::interface::output::Output;
 use crate::runtime::signal::race;
 use crate::state::boot::Boot;
 use crate::state::connection::{Access, Connection, Data, Premise, SnapshotReader, Write};
 use crate::state::disk::{Disk, State};
 use blockpool_block::{Block, BlockRange, Image, Standing};
-use blockpool_store::{Content, Extent};
+use blockpool_store::{Content, Epoch, Extent};
 use futures::FutureExt;
 use std::ops::RangeInclusive;
 
@@ -202,18 +203,34 @@ fn answer(disk: &Disk, state: &mut State, id: RequestId, durable: Query, is_dema
     }
 }
 
+/// For a host that can't trust its lease. What it finds in that epoch's state is read again if the epoch has ended.
+fn answer_once_confirmed(
+    disk: &Disk,
+    state: &mut State,
+    id: RequestId,
+    (epoch, range): (Epoch, BlockRange),
+    find: impl AsyncFnOnce(&Disk) -> Option<Vec<Block>> + 'static,
+) {
+    spawn_reading(disk, state, id, async move |disk| {
+        let has_ended = disk.until(|state| state.owner_of(epoch).is_none().then_some(false));
+        let is_current = race(confirm_ownership(disk, epoch).map(|()| true), has_ended);
+        let (found, is_current) = futures::future::join(find(disk), is_current).await;
+        let blocks = if is_current { found } else { Box::pin(read(disk, range)).await };
+        blocks.map_or(Reply::Failed, Reply::Blocks)
+    });
+}
+
 /// With a lease, what is in memory is answered at once.
 fn begin_read(disk: &Disk, state: &mut State, id: RequestId, range: BlockRange) -> Option<ImageRead> {
     if let Some(owner) = &mut state.owner {
         read_ahead::note_need(disk, owner, &range);
     }
-    if !disk.config.clock_may_stop
-        && let Some(owner) = state.owner.as_ref().filter(|owner| state.has_lease(disk, owner.head.epoch))
+    if let Some(owner) = state.owner.as_ref().filter(|owner| state.has_lease(disk, owner.head.epoch))
         && !state.awaits_replacement()
         && state.connections.get(&id.connection).is_some_and(Connection::may_be_served)
         && let Some(view) = owner.view().filter(|view| range.end <= view.description().blocks())
     {
-        let in_log = owner.log.read(range.clone());
+        let (epoch, in_log) = (owner.head.epoch, owner.log.read(range.clone()));
         let from_log = in_log.iter().flatten().count() as u64;
         let mut gathering = Gathering::new(range.start, in_log);
         if !gathering.is_whole()
@@ -224,11 +241,23 @@ fn begin_read(disk: &Disk, state: &mut State, id: RequestId, range: BlockRange) 
             && gathering.is_empty()
             && *lacking == range
         {
-            return Some(ImageRead { image: view.description().origin.clone()?, range });
+            let image = view.description().origin.clone()?;
+            if !disk.config.clock_may_stop {
+                return Some(ImageRead { image, range });
+            }
+            answer_once_confirmed(disk, state, id, (epoch, range.clone()), async move |disk| {
+                let read = |tag| Output::ReadImage { tag, disk: disk.id(), image, range };
+                disk.io.pool(read).await.into_iter().collect()
+            });
+            return None;
         }
         if gathering.is_whole() {
             disk.io.stats().blocks_from_log += from_log;
-            disk.io.reply(id, Reply::Blocks(gathering.finish()?));
+            let blocks = gathering.finish()?;
+            match disk.config.clock_may_stop {
+                true => answer_once_confirmed(disk, state, id, (epoch, range), async move |_| Some(blocks)),
+                false => disk.io.reply(id, Reply::Blocks(blocks)),
+            }
             return None;
         }
     }

@@ -34,13 +34,13 @@ scripts! {
     array_crash_publishes_hollow_image, [Fuse], Fixed;
     partial_write_holds_up_later_writes, [Fuse], Open("a write of a whole block has waited for 20");
     reset_leaves_half_a_sector, [], Fixed;
-    rotten_image_blocks_every_restore, [], Open("a sound backup can't be restored");
+    rotten_image_blocks_every_restore, [], Fixed;
     #[ignore = "needs the programs of 0.2.0"]
-    slow_copy_of_old_version_restores_mix, [], Open("the export succeeded; it lacks");
+    slow_copy_of_old_version_restores_mix, [], Fixed;
     withdrawn_rollout_returns_at_reset, [], Fixed;
     adopted_layered_disk_never_regains_manifest, [], Open("the drain succeeded without writing the");
-    arriving_file_is_adopted_short, [], Open("the adoption succeeded; the file has");
-    held_back_lun_returns_with_old_size, [LoopDevices], Open("nbdcopy has succeeded");
+    arriving_file_is_adopted_short, [], Fixed;
+    held_back_lun_returns_with_old_size, [LoopDevices], Fixed;
     orphaned_log_outlasts_ten_seconds, [], Open("5 s before the power cut, and that the");
     refused_reset_discards_disk, [], Fixed;
     small_write_holds_up_all_writes, [], Open("while the array was down, a write of 512");

@@ -18,7 +18,7 @@ scripts! {
     vmdk_snapshot_passes_for_whole_disk, [], Fixed;
     backup_reconnects_to_later_snapshot, [], Fixed;
     cut_compressed_qcow2_is_imported, [], Fixed;
-    drain_without_hosts_passes_old_volume, [], Open("the drain succeeded, and the volume lacks");
+    drain_without_hosts_passes_old_volume, [], Fixed;
     frozen_host_serves_old_read, [Namespaces], Fixed;
     resumed_host_overwrites_drained_writes, [Fuse], Fixed;
     #[ignore = "needs the programs of 0.2.0"]

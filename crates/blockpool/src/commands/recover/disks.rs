@@ -151,14 +151,21 @@ async fn look(array: &Array, record: DiskRecord, roll: &Roll, folder_is_current:
         Ok(Head { tenure: Tenure::Deleted, .. }) | Err(Trouble::NoFolder) => Some(record.clone()),
         // Nothing has been written since the disk was made.
         Ok(Head { tenure: Tenure::Closed, base, .. }) if base.epoch().number == 1 => Some(record.clone()),
-        Ok(head) => {
-            let view = timeout(OPEN_WITHIN, open_at_end(array, record.id, head)).await.ok().and_then(Result::ok);
-            view.map(|view| follow_folder(record.clone(), view.description()))
-        }
+        Ok(head) => by_folder(array, &record, head).await,
         Err(_) => None,
     };
     let head = head.ok().filter(|_| is_old == Some(false));
     Disk { is_undescribed: described.is_none(), record: described.unwrap_or(record), head, state }
+}
+
+async fn by_folder(array: &Array, record: &DiskRecord, head: &Head) -> Option<DiskRecord> {
+    let view = timeout(OPEN_WITHIN, open_at_end(array, record.id, head)).await.ok()?.ok()?;
+    Some(follow_folder(record.clone(), view.description()))
+}
+
+/// For one that was held back. None if its folder can't be read.
+pub async fn current_record(array: &Array, in_manifest: &DiskRecord) -> Option<DiskRecord> {
+    by_folder(array, in_manifest, &Glance::at(array).head(in_manifest.id).await?.ok()?).await
 }
 
 async fn may_overwrite_newer(array: &Array, disk: DiskId, head: &Result<Head, Trouble>, roll: &Roll) -> bool {

@@ -138,9 +138,10 @@ async fn find_or_restore_image(operator: &Operator, restore: &Restore, disk: &St
             && image.id == origin.id
         {
             match operator.ensure_unchanged(&image).await {
-                Err(error) if error.is::<ChangedImage>() => {
-                    notice(&format!("the disk can't rest on its image: {error}"))
-                }
+                Err(error) if error.is::<ChangedImage>() => ensure!(
+                    restore.tolerance.skips_bad_blocks || restore.from.image.is_some(),
+                    "{error}, or to do without it, name an exact copy with --image or add --skip-bad-blocks"
+                ),
                 checked => return checked.map(|()| Some(image)),
             }
         }

@@ -94,13 +94,21 @@ impl OldDisk {
                 && start < listed.start
             {
                 next = listed.start.min(start + BLOCKS_PER_READ);
-                if storage.blocks(&self.volume, start..next).await.is_ok_and(|read| !read.iter().all(Block::is_zero)) {
-                    return Ok(true);
+                for (at, block) in (start..).zip(storage.blocks(&self.volume, start..next).await.unwrap_or_default()) {
+                    if !block.is_zero() && !self.may_be_images(storage, at, &block).await {
+                        return Ok(true);
+                    }
                 }
             }
             next = listed.end;
         }
         Ok(false)
+    }
+
+    /// That version filled small gaps between a clone's writes from its image.
+    async fn may_be_images(&self, storage: &Storage, at: u64, block: &Block) -> bool {
+        let Some(image) = &self.image else { return false };
+        storage.block(&image.volume, at).await.ok().is_none_or(|images| images.fingerprint() == block.fingerprint())
     }
 }
 
