@@ -15,13 +15,13 @@ use super::listeners::Listeners;
 use super::mailbox::{Event, Mailbox};
 use super::recovery::Presence;
 use super::sweeper::{Stranded, Sweeper};
-use super::users::Users;
+use super::users::{self, Users};
 use super::{idle_users, image_list, managed, metrics, name, process, progress, revocations};
 use anyhow::{Context, anyhow};
 use blockpool_array::notices::{Daemon, Notices};
 use blockpool_array::{Array, ArrayConfig, Error as ArrayFailure};
 use blockpool_block::{CellMembers, ClusterId, Incarnation, Member, VisitId};
-use blockpool_cluster::etcd::{Etcd, EtcdError, HostEntry, LiveHost, Membership, Roster, Whereabouts};
+use blockpool_cluster::etcd::{Etcd, EtcdError, HostEntry, LiveHost, Membership, Roster, Whereabouts, host_id};
 use blockpool_cluster::tls::Credentials;
 use blockpool_config::{Config, HostConfig};
 use sd_notify::NotifyState;
@@ -55,13 +55,14 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     let beyond_loopback = host.nbd_listen.is_some_and(|address| !address.ip().is_loopback());
     let nbd_tls = beyond_loopback.then(|| credentials.nbd_server()).transpose()?;
     let agent = fence_agent::configured(config.array.fence())?;
+    let has_unnoted_users = users::are_unnoted(&host.nbd_socket);
     let listeners = Listeners::bind(host)?;
-    let users = Users::beside(&host.nbd_socket).context("can't keep notes beside host.nbd_socket")?;
     process::prepare();
     process::ignore_hangups();
 
     let (etcd, cluster) = find_cluster(config, &credentials).await?;
     managed::start_chores(config, &etcd);
+    let users = find_users(&etcd, host, has_unnoted_users).await?;
     // Hosts that start together ask each other about the array, and must not wait for answers.
     let array = name::hanging_up(&listeners.port, find_array(&etcd, cluster, config, host, &credentials)).await?.0?;
     let (store, ()) = tokio::join!(store_settings(&array), close_to_others(&array));
@@ -175,6 +176,18 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     tracing::info!(name = host.name, host = me.host.0, run = me.run, socket = %host.nbd_socket.display(), "serving");
     process::tell_systemd(NotifyState::Ready);
     Ok((driver, ending))
+}
+
+async fn find_users(etcd: &Etcd, host: &HostConfig, has_unnoted_users: bool) -> anyhow::Result<Users> {
+    let heads =
+        if has_unnoted_users { until_etcd_answers(async || etcd.witnesses().await).await? } else { Default::default() };
+    let users = Users::beside(&host.nbd_socket).context("can't keep notes beside host.nbd_socket")?;
+    for (disk, witness) in heads {
+        for attachment in witness.head.attachments.iter().filter(|it| it.host == host_id(&host.name)) {
+            users.presume(disk, attachment.token).await;
+        }
+    }
+    Ok(users)
 }
 
 async fn until_etcd_answers<T, E: Into<anyhow::Error>>(attempt: impl AsyncFn() -> Result<T, E>) -> anyhow::Result<T> {

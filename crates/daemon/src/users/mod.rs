@@ -53,6 +53,11 @@ pub fn holders_here(socket: &Path, token: Token) -> io::Result<Vec<i32>> {
     Ok(processes.filter(|process| !process.has_ended()).map(|process| process.pid).collect())
 }
 
+/// Whether a daemon of a version that kept no notes has used this socket. Ask before this one takes the socket's lock.
+pub fn are_unnoted(socket: &Path) -> bool {
+    socket.with_added_extension("lock").exists() && !folder_beside(socket).exists()
+}
+
 fn folder_beside(socket: &Path) -> PathBuf {
     socket.with_added_extension("users")
 }
@@ -88,6 +93,15 @@ impl Users {
             .filter(|it| it.is_awaited && who(&it.note) == Some(asker))
             .map(|it| it.note.size_bytes)
             .max()
+    }
+
+    /// For a token that may have had a client of which there is no note.
+    pub async fn presume(&self, disk: DiskId, token: Token) {
+        let note =
+            Note { process: None, export: format!("@{token}"), disk, token: Some(token), home: None, size_bytes: 0 };
+        if let Ok(mut visit) = self.admit(note).await {
+            visit.stage = Stage::Connected;
+        }
     }
 
     /// For a token that has no connection.

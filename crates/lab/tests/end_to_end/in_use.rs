@@ -23,9 +23,9 @@ fn an_idle_vm_keeps_its_disk_through_restarts_of_its_daemon_until_its_process_en
     cluster.ok("disk snapshot vm before");
     let qemu = start_idle_qemu(&cluster, &cluster.attach_on(0, "vm").uri);
     cluster.terminate(Node::Host(0)).unwrap();
-    cluster.start(Node::Host(0)).unwrap();
-    cluster.kill(Node::Host(0)).unwrap();
-    cluster.start(Node::Host(0)).unwrap();
+    cluster.restart(Node::Host(0)).unwrap();
+    // This one is killed.
+    cluster.restart(Node::Host(0)).unwrap();
     for command in ["attach vm --host host-1", "reset vm --force", "revert vm before --force", "delete vm --force"] {
         let refusal = cluster.fails(&format!("disk {command}"));
         assert!(refusal.contains("in use on host-0"), "{command}: {refusal}");
@@ -64,4 +64,17 @@ fn a_process_that_comes_back_by_a_name_gets_no_other_token() {
     let next = attach();
     assert!(!cluster.is_exported(0, "vm@guest"));
     start_idle_qemu(&cluster, &next.uri);
+}
+
+#[test]
+fn a_token_from_before_the_notes_may_be_in_use_until_its_client_has_come_back() {
+    let cluster = with_clone();
+    let attached = cluster.attach_on(0, "vm");
+    cluster.terminate(Node::Host(0)).unwrap();
+    std::fs::remove_dir_all(cluster.socket(0).with_added_extension("users")).unwrap();
+    cluster.start(Node::Host(0)).unwrap();
+    cluster.wait_for_all_hosts().unwrap();
+    assert!(cluster.fails("disk reset vm --force").contains("may be in use"));
+    cluster.connect(0, &attached.export).write(0, &[2; 4096]);
+    cluster.ok("disk reset vm --force");
 }

@@ -42,11 +42,12 @@ pub const NOT_STOPPED: &[&str] = &[
     "invite",
     // These only read, for Proxmox.
     "proxmox call status", "proxmox call list", "proxmox call describe", "proxmox call locate", "proxmox call find-snapshot",
+    "proxmox call can-revert",
     // These change the cluster only through the commands that are stopped here. A template takes two of those, and
     // end_to_end/proxmox repeats it from between them.
     "proxmox call activate", "proxmox call start", "proxmox call deactivate", "proxmox watch", "proxmox retry",
     "proxmox call allocate", "proxmox call clone", "proxmox call template", "proxmox call free", "proxmox call resize",
-    "proxmox call snapshot", "proxmox call revert", "proxmox call delete-snapshot",
+    "proxmox call snapshot", "proxmox call revert", "proxmox call delete-snapshot", "proxmox deactivate",
     // These are the daemon, which `make check` stops.
     "host", "writer",
 ];
