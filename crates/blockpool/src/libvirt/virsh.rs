@@ -46,6 +46,15 @@ pub fn is_paused_by_user(vm: &Uuid) -> Result<bool, VirshError> {
     Ok(state(vm)? == "paused (user)")
 }
 
+/// Unlike the UUID, it names only this run of the VM.
+pub fn id_of_run(vm: &Uuid) -> Result<String, VirshError> {
+    run(&["domid", "--domain", vm], "")
+}
+
+pub fn destroy(id_of_run: &str) -> Result<(), VirshError> {
+    run(&["destroy", "--domain", id_of_run], "").map(drop)
+}
+
 fn state(vm: &Uuid) -> Result<String, VirshError> {
     run(&["domstate", "--reason", "--domain", &vm.to_string()], "")
 }

@@ -75,12 +75,16 @@ impl Watcher<'_> {
             };
             if let Some(disk) = &waiter
                 && let Some(why) = why_blocked(operator, disk, polls).await
+                && let run = virsh::id_of_run(self.vm)?
                 && virsh::is_arriving(self.vm)?
                 && self.is_wanted()?
             {
                 log(&format!("the migration of VM {} is made to fail: {why}", self.vm));
                 self.site.ledger.set_watcher(self.vm, None)?;
-                return end_all(self.site, self.vm, Step::Detach).await;
+                let detached = end_all(self.site, self.vm, Step::Detach).await;
+                // A QEMU that is hung up on in the middle of a write waits to reconnect. Otherwise it has gone already.
+                _ = virsh::destroy(&run);
+                return detached;
             }
             waiter = self.disk_with_waiting_write(operator).await?;
             polls = if waiter.is_some() { polls + 1 } else { 0 };

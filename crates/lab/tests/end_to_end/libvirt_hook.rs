@@ -28,6 +28,8 @@ for last; do :; done
 case $3 in
     --version) cat version ;;
     domuuid) cat uuid ;;
+    domid) echo 7 ;;
+    destroy) touch "destroyed-$last" ;;
     domstate) cat state ;;
     metadata) echo "$last" | sed 's|<attachments|& xmlns="urn:blockpool:libvirt:1"|' >next.$$ && mv next.$$ metadata ;;
     dumpxml) echo "<domain><uuid>$(cat uuid)</uuid><metadata>$(cat metadata)</metadata>"

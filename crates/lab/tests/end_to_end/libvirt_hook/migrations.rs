@@ -40,6 +40,7 @@ fn a_write_that_blocks_a_migration_ends_it() {
     copy.start_write(0, &[1; 512]);
     assert_eq!(copy.reply().unwrap(), EPERM);
     wait_until("the destination has no token", || attachments(&cluster, DISKS[1]).len() == 1);
+    wait_until("its copy is destroyed", || destination.folder.join("destroyed-7").exists());
     source.assert_writes(2);
 }
 
