@@ -83,7 +83,7 @@ pub enum Command {
         phase: String,
         reason: String,
         /// Where etc/libvirt and run/libvirt are
-        #[arg(long, env = "BLOCKPOOL_LIBVIRT_ROOT", default_value = "/")]
+        #[arg(long, default_value = "/")]
         root: PathBuf,
     },
     /// Keep a VM's tokens in its metadata, and end a migration that can't finish

@@ -39,6 +39,12 @@ case $3 in
 esac
 "#;
 
+/// Has the packaged hook look for libvirt's files beside this script.
+const BLOCKPOOL: &str = r#"#!/bin/sh
+group=$1 verb=$2; shift 2
+exec 'PROGRAM' "$group" "$verb" --root "$(dirname "$0")" "$@"
+"#;
+
 /// One host's libvirt, with one VM.
 struct Libvirt<'a> {
     cluster: &'a Cluster,
@@ -56,7 +62,10 @@ impl<'a> Libvirt<'a> {
         for (file, text) in [("virsh", VIRSH), ("version", "11.3.0"), ("uuid", UUID), ("state", "running (booted)")] {
             libvirt.put(file, text);
         }
-        fs::set_permissions(libvirt.folder.join("virsh"), fs::Permissions::from_mode(0o755)).unwrap();
+        libvirt.put("blockpool", &BLOCKPOOL.replace("PROGRAM", program("blockpool").to_str().unwrap()));
+        for script in ["virsh", "blockpool"] {
+            fs::set_permissions(libvirt.folder.join(script), fs::Permissions::from_mode(0o755)).unwrap();
+        }
         disks.iter().for_each(|disk| libvirt.add_disk(disk, &[]));
         libvirt
     }
@@ -76,7 +85,6 @@ impl<'a> Libvirt<'a> {
         let mut command = Command::new(path);
         let programs = program("blockpool").with_file_name("");
         command.env("PATH", format!("{}:{}:/usr/bin:/bin", self.folder.display(), programs.display()));
-        command.env("BLOCKPOOL_LIBVIRT_ROOT", &self.folder);
         command.env("BLOCKPOOL_CONFIG", self.cluster.dir().join(format!("config/host-{}.toml", self.host)));
         command
     }
