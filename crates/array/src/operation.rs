@@ -10,6 +10,7 @@ use std::ops::Range;
 #[derive(Clone, Debug)]
 pub enum Operation {
     Read { volume: Volume, bytes: Range<u64> },
+    FindData { volume: Volume, offset: u64 },
     Write { session: SessionId, volume: Volume, offset: u64, bytes: Bytes },
     Discard { session: SessionId, volume: Volume, bytes: Range<u64>, space: Space },
     Flush { session: SessionId, volume: Volume },
@@ -23,6 +24,7 @@ pub enum Operation {
 pub enum Outcome {
     Done,
     Bytes(Bytes),
+    NextData(Option<Range<u64>>),
     Session(SessionId),
     Failed(Error),
 }
@@ -41,6 +43,7 @@ impl From<ArrayOp> for Operation {
     fn from(op: ArrayOp) -> Operation {
         match op {
             ArrayOp::Read { volume, range } => Operation::Read { volume, bytes: in_bytes(range) },
+            ArrayOp::FindData { volume, start } => Operation::FindData { volume, offset: in_bytes(start..start).start },
             ArrayOp::Write { session, volume, start, blocks } => {
                 Operation::Write { session, volume, offset: in_bytes(start..start).start, bytes: join(&blocks) }
             }
@@ -63,6 +66,9 @@ impl From<Outcome> for ArrayResult {
         match outcome {
             Outcome::Done => Ok(ArrayReply::Done),
             Outcome::Bytes(bytes) => Ok(ArrayReply::Blocks(Block::split(&bytes))),
+            Outcome::NextData(data) => {
+                Ok(ArrayReply::HoleUpTo(data.map_or(u64::MAX, |it| it.start / BLOCK_BYTES as u64)))
+            }
             Outcome::Session(session) => Ok(ArrayReply::Session(session)),
             Outcome::Failed(error) => Err(error.into()),
         }
@@ -77,6 +83,7 @@ impl Array {
             Operation::Read { volume, bytes } => {
                 self.read_within_share(&volume, bytes.start, length(&bytes) as usize).await.map(Outcome::Bytes)
             }
+            Operation::FindData { volume, offset } => self.next_data(&volume, offset).await.map(Outcome::NextData),
             Operation::Write { session, volume, offset, bytes } => {
                 self.write(session, &volume, offset, bytes).await.map(done)
             }

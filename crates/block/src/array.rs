@@ -21,6 +21,8 @@ pub enum Space {
 pub enum ArrayOp {
     /// Gives `Blocks`. The driver keeps trying while the array is unreachable, so an error is final.
     Read { volume: Volume, range: BlockRange },
+    /// Gives `HoleUpTo`, or `Done` where the storage shows no holes.
+    FindData { volume: Volume, start: BlockAddr },
     /// Never retried by the driver: after any error but [`ArrayError::Refused`] and [`ArrayError::Ended`], the outcome
     /// is unknown until the session is fenced (S13).
     Write { session: SessionId, volume: Volume, start: BlockAddr, blocks: Vec<Block> },
@@ -44,6 +46,7 @@ pub enum ArrayOp {
 pub enum ArrayReply {
     Done,
     Blocks(Vec<Block>),
+    HoleUpTo(BlockAddr),
     Session(SessionId),
 }
 

@@ -1,17 +1,17 @@
 //! Reading and verifying all that a view needs.
 
 use crate::batch::{Batch, Side};
-use crate::blocks;
+use crate::blocks::{self, HOME_BLOCKS};
 use crate::error::{Result, unless_damaged};
 use crate::export::BLOCKS_AT_ONCE;
 use crate::extent::{Content, Extent};
 use crate::file::FileId;
-use crate::files::Files;
+use crate::files::{Files, side_by_side};
 use crate::io::{Io, Purpose};
 use crate::map::{Map, PageCache, Scan, Source, damaged_copies};
 use crate::named::Named;
 use crate::view::View;
-use blockpool_block::{BlockAddr, BlockRange, FileName};
+use blockpool_block::{BlockAddr, BlockRange, FileName, Volume};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// A report lists no more ranges than this.
@@ -21,6 +21,8 @@ const LISTED_RANGES: usize = 1000;
 pub struct Report {
     /// Those that were read and matched their fingerprints. Snapshots' blocks aren't counted.
     pub checked_blocks: u64,
+    /// Those of an adopted volume that have no fingerprints.
+    pub unchecked_blocks: u64,
     /// Reads of these fail until they are written again (D4).
     pub unreadable_blocks: u64,
     /// The first thousand ranges of them.
@@ -34,7 +36,12 @@ pub struct Report {
 
 impl Report {
     pub fn is_clean(&self) -> bool {
-        *self == Report { checked_blocks: self.checked_blocks, ..Report::default() }
+        *self
+            == Report {
+                checked_blocks: self.checked_blocks,
+                unchecked_blocks: self.unchecked_blocks,
+                ..Report::default()
+            }
     }
 
     fn add_failed(&mut self, view: &View, address: BlockAddr, content: Content) {
@@ -170,6 +177,25 @@ impl Sound<'_> {
     }
 }
 
+/// Shortens each long run of zeros by the hole that it begins with, and gives the number of those blocks.
+async fn leave_out_holes(io: &impl Io, volume: &Volume, located: &mut VecDeque<Extent>) -> u64 {
+    let is_blank = |extent: &Extent| extent.content == Content::ZEROS_AT_HOME;
+    let mut extents = Vec::from(std::mem::take(located));
+    extents.dedup_by(|next, run| {
+        let joins = is_blank(run) && is_blank(next) && run.range.end == next.range.start;
+        joins.then(|| run.range.end = next.range.end).is_some()
+    });
+    let long = Vec::from_iter(extents.iter_mut().filter(|run| is_blank(run) && run.blocks() > HOME_BLOCKS as u64));
+    let ends = side_by_side(Vec::from_iter(long.iter().map(|run| io.end_of_hole(volume, run.range.start)))).await;
+    let mut left_out = 0;
+    for (run, end) in long.into_iter().zip(ends) {
+        let end = end.min(run.range.end);
+        left_out += end - std::mem::replace(&mut run.range.start, end);
+    }
+    located.extend(extents.into_iter().filter(|extent| !extent.range.is_empty()));
+    left_out
+}
+
 /// It doesn't read the blocks again that it shares with a `sound` view.
 async fn check_one(files: Files<'_, impl Io>, view: &View, sound: Option<&View>) -> Report {
     let mut sound = sound.map(|it| Sound { scan: it.0.map.scan(0..it.description().blocks()), ahead: VecDeque::new() });
@@ -190,16 +216,28 @@ async fn check_one(files: Files<'_, impl Io>, view: &View, sound: Option<&View>)
     // Cached pages would hide what the next host to open the disk will meet.
     let map = Map { sources: view.0.map.sources.clone(), cache: PageCache::new(0) };
     let mut scan = map.scan(0..view.description().blocks());
-    // A plain disk without an origin is zeros where it is unwritten, and its volume must be too.
-    let is_blank_at_home = view.home().is_some() && view.description().origin.is_none();
+    let image_end = view.description().origin_blocks();
+    let to_fingerprint = view.description().home.as_ref().map_or(0..0, |home| home.adopted.clone());
     while let Some(located) = scan.next(files).await {
         let mut located = VecDeque::from(view.mark_adopted(located));
-        for extent in located.iter_mut().filter(|extent| is_blank_at_home && extent.content == Content::Unwritten) {
-            extent.content = Content::ZEROS_AT_HOME;
-        }
-        located.retain(|extent| matches!(extent.content, Content::Block { .. } | Content::Unreadable));
+        located.retain_mut(|extent| match extent.content {
+            // Beyond its origin a plain disk is zeros where it is unwritten, and its volume must be too.
+            Content::Unwritten if view.home().is_some() && extent.range.end > image_end => {
+                (extent.range.start, extent.content) = (extent.range.start.max(image_end), Content::ZEROS_AT_HOME);
+                true
+            }
+            // Those that the fingerprinting has passed over could not be read then, so they are tried.
+            Content::Adopted => {
+                report.unchecked_blocks += extent.blocks();
+                !to_fingerprint.contains(&extent.range.start)
+            }
+            content => matches!(content, Content::Block { .. } | Content::Unreadable),
+        });
         if let Some(sound) = &mut sound {
             located = sound.lacking(files, located).await;
+        }
+        if let Some(volume) = view.home() {
+            report.checked_blocks += leave_out_holes(files.io, volume, &mut located).await;
         }
         while let Some(first) = located.front_mut() {
             let is_blank = first.content == Content::ZEROS_AT_HOME && first.blocks() > BLOCKS_AT_ONCE;

@@ -53,6 +53,11 @@ impl Description {
         self.size_bytes.div_ceil(BLOCK_BYTES as u64)
     }
 
+    /// Unwritten blocks from here on are zeros, unless they are adopted.
+    pub fn origin_blocks(&self) -> u64 {
+        self.origin.as_ref().map_or(0, |image| image.volume.size_bytes.div_ceil(BLOCK_BYTES as u64))
+    }
+
     /// By its name or its pinned name.
     pub fn snapshot(&self, name: &str) -> Option<&Snapshot> {
         self.snapshots.iter().find(|snapshot| snapshot.is_named(name))

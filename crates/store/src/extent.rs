@@ -24,7 +24,7 @@ pub enum Content {
         fingerprint: Fingerprint,
         place: Place,
     },
-    /// In an adopted home volume, with no fingerprint yet. After reading it, check that it is still unwritten, since
+    /// In an adopted home volume, with no fingerprint. After reading it, check that it is still unwritten, since
     /// write-back may have changed it meanwhile.
     Adopted,
     /// A page of the map can't be read now (D1).
@@ -72,7 +72,7 @@ impl Content {
     }
 
     pub(crate) fn is_at_home(&self) -> bool {
-        matches!(self, Content::Block { place: Place(None), .. })
+        matches!(self, Content::Block { place: Place(None), .. } | Content::Adopted)
     }
 
     pub(crate) fn slot(&self) -> Option<Slot> {

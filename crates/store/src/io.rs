@@ -60,6 +60,16 @@ pub trait Io {
         false
     }
 
+    /// What such a guest has got for this block.
+    fn served_adopted(&self, _address: BlockAddr) -> Option<Fingerprint> {
+        None
+    }
+
+    /// Ends once fingerprinting should commit what it has done, because other upkeep is awaited.
+    fn hurried(&self) -> impl Future<Output = ()> {
+        std::future::pending()
+    }
+
     /// Runs a few milliseconds of compression. A caller that can't spare its thread passes that to another.
     fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> impl Future<Output = T> {
         async { work() }

@@ -1,13 +1,14 @@
 //! The array as the store sees it: paced, and with home volumes written only through the head's session (S13).
 
 use super::detour;
+use super::pass::is_home_awaited;
 use crate::policy::pacer::Priority;
 use crate::runtime::io::Backoff;
 use crate::runtime::signal::Finally;
 use crate::state::disk::Disk;
 use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockRange, Fingerprint, FolderError, FolderOp,
-    FolderReply, FolderResult, Payload, SessionId, Space, Time, Volume,
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint, FolderError,
+    FolderOp, FolderReply, FolderResult, Payload, SessionId, Space, Time, Volume,
 };
 use blockpool_store::{HomeOp, Position, Purpose, View};
 use futures::channel::oneshot;
@@ -172,6 +173,14 @@ impl blockpool_store::Io for Array<'_> {
         self.disk.adopted.borrow().within(self.disk.state().stay, range).next().is_some()
     }
 
+    async fn end_of_hole(&self, volume: &Volume, start: BlockAddr) -> BlockAddr {
+        match self.paced(1, self.disk.io.array(ArrayOp::FindData { volume: volume.clone(), start })).await {
+            Ok(ArrayReply::HoleUpTo(end)) => end.max(start),
+            // The read that follows reports any error.
+            _ => start,
+        }
+    }
+
     fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> impl Future<Output = T> {
         self.disk.io.compute(work)
     }
@@ -232,6 +241,51 @@ impl blockpool_store::Io for Patient<'_> {
 
     async fn home(&self, volume: &Volume, op: HomeOp, purpose: Purpose) -> Result<Vec<Block>, ArrayError> {
         self.0.home(volume, op, purpose).await
+    }
+
+    async fn end_of_hole(&self, volume: &Volume, start: BlockAddr) -> BlockAddr {
+        self.0.end_of_hole(volume, start).await
+    }
+}
+
+/// Reads an adopted volume in idle time, unless somebody waits for the write-back that comes next (D13).
+pub(crate) struct Fingerprinting<'a> {
+    array: Array<'a>,
+    is_hurried: Cell<bool>,
+}
+
+impl<'a> Fingerprinting<'a> {
+    pub fn of(disk: &'a Disk) -> Self {
+        Fingerprinting { array: Array::of(disk), is_hurried: Cell::default() }
+    }
+}
+
+impl blockpool_store::Io for Fingerprinting<'_> {
+    async fn folder(&self, op: FolderOp, purpose: Purpose) -> FolderResult {
+        self.array.folder(op, purpose).await
+    }
+
+    async fn home(&self, volume: &Volume, op: HomeOp, purpose: Purpose) -> Result<Vec<Block>, ArrayError> {
+        let disk = self.array.disk;
+        let array = if self.is_hurried.get() { Array::of(disk) } else { Array::in_idle_time(disk) };
+        array.home(volume, op, purpose).await
+    }
+
+    fn job_blocks(&self, wanted: usize) -> usize {
+        self.array.job_blocks(wanted)
+    }
+
+    fn has_read_adopted(&self, range: &BlockRange) -> bool {
+        self.array.has_read_adopted(range)
+    }
+
+    fn served_adopted(&self, address: BlockAddr) -> Option<Fingerprint> {
+        self.array.disk.adopted.borrow().at(self.array.disk.state().stay, address)
+    }
+
+    async fn hurried(&self) {
+        self.array.disk.until(|state| is_home_awaited(state).then_some(())).await;
+        self.is_hurried.set(true);
     }
 }
 

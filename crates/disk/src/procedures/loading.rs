@@ -92,14 +92,17 @@ impl<'a> Loading<'a> {
         self.disk.state().owner.as_mut().map(|owner| ask(&mut owner.forecast))
     }
 
+    fn fingerprint_of(&self, extent: &Extent) -> Option<Fingerprint> {
+        extent.content.fingerprint().or_else(|| self.disk.adopted.borrow().at(self.stay, extent.range.start))
+    }
+
     fn in_memory(&self, extent: &Extent) -> Option<Block> {
-        let remembered = || Some(self.disk.adopted.borrow().within(self.stay, &extent.range).next()?.1);
-        self.disk.memory.store.peek(&extent.content.fingerprint().or_else(remembered)?)
+        self.disk.memory.store.peek(&self.fingerprint_of(extent)?)
     }
 
     /// Keeps the extent among the lacking unless this is its block.
     fn offer(&mut self, extent: Extent, block: Option<Block>) {
-        let wanted = extent.content.fingerprint();
+        let wanted = self.fingerprint_of(&extent);
         match block.filter(|block| wanted.is_none_or(|wanted| wanted == block.fingerprint())) {
             Some(block) => {
                 self.note_if_unchecked(&extent, &block);

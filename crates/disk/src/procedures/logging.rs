@@ -1,7 +1,7 @@
 //! Writes an owner's batches and checkpoints, one at a time (S3), and starts its upkeep.
 
-use super::array::{self, Array, Patient};
-use super::pass::{Rounds, is_outdated};
+use super::array::{self, Array, Fingerprinting, Patient};
+use super::pass::{Rounds, is_home_awaited, is_outdated};
 use super::room::Room;
 use super::witness::look;
 use super::{bookkeeping, home};
@@ -16,6 +16,8 @@ use crate::state::marks::{Mark, Marks, needs_write_back};
 use crate::state::owner::{Owner, Upkeep, UpkeepConditions};
 use blockpool_block::{BLOCK_BYTES, Block, Fingerprint, Role, Time};
 use blockpool_store::{Change, Chore, Codec, Content, Epoch, Error, Job, View, Writer};
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 /// A job that has failed is due again at once, and may be long.
@@ -46,7 +48,9 @@ pub(crate) fn start(disk: &Disk, epoch: Epoch) {
 
 async fn run(disk: Disk, epoch: Epoch) {
     let rounds = Rounds::of(&disk, epoch);
-    let mut logger = Logger { disk: &disk, epoch, backoff: Backoff::default(), room: Room::default(), rounds };
+    let fingerprint_at = Rc::new(Cell::new(disk.io.now() + disk.config.log_interval));
+    let mut logger =
+        Logger { disk: &disk, epoch, backoff: Backoff::default(), room: Room::default(), rounds, fingerprint_at };
     let Some(mut writer) = logger.open().await else { return };
     loop {
         let done = match disk.when_due(|state| next_step(&disk, state, state.owner.as_ref()?)).await {
@@ -109,10 +113,6 @@ fn next_step(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Step)> 
     steps.into_iter().flatten().min_by_key(|(at, _)| *at)
 }
 
-fn is_home_awaited(state: &State) -> bool {
-    state.home_waiters > 0 && state.serving().and_then(Owner::view).is_some_and(needs_write_back)
-}
-
 fn upkeep_conditions(disk: &Disk, state: &State, owner: &Owner) -> Option<UpkeepConditions> {
     let counted = owner.marks.as_ref()?.counted().position();
     let is_full = state.troubles.logging == Some(Trouble::Full);
@@ -147,6 +147,8 @@ struct Logger<'a> {
     backoff: Backoff,
     room: Room,
     rounds: Rounds,
+    /// When the next part of an adopted volume has its turn.
+    fingerprint_at: Rc<Cell<Time>>,
 }
 
 impl Logger<'_> {
@@ -293,7 +295,8 @@ impl Logger<'_> {
             true => writer.make_room(counted).or_else(|| writer.upkeep(counted, may_write_home)),
         };
         // Chores take turns, so asking again gives any other that is due.
-        let must_wait = |job: &Job| is_home_awaited && job.chore() == Chore::Fingerprint;
+        let is_early = self.disk.io.now() < self.fingerprint_at.get();
+        let must_wait = |job: &Job| is_home_awaited && is_early && job.chore() == Chore::Fingerprint;
         if job.take_if(|job| must_wait(job)).is_some() {
             job = writer.upkeep(counted, may_write_home).filter(|job| !must_wait(job));
         }
@@ -307,7 +310,8 @@ impl Logger<'_> {
     }
 
     fn spawn(&self, job: Job) -> Upkeep {
-        Upkeep::Running { _task: self.disk.io.spawn(run_job(self.disk.clone(), self.epoch, job, self.rounds)) }
+        let work = run_job(self.disk.clone(), self.epoch, job, self.rounds, self.fingerprint_at.clone());
+        Upkeep::Running { _task: self.disk.io.spawn(work) }
     }
 
     /// The job's work is given up if this fails, so that it can't hold up batches. On a full array it is kept: its files
@@ -329,16 +333,22 @@ impl Logger<'_> {
     }
 }
 
-async fn run_job(disk: Disk, epoch: Epoch, job: Job, rounds: Rounds) {
+async fn run_job(disk: Disk, epoch: Epoch, job: Job, rounds: Rounds, fingerprint_at: Rc<Cell<Time>>) {
     let session = disk.state().owner_of(epoch).and_then(|owner| owner.head.home_writer);
     let result = match job.chore() {
-        // Nothing needs it soon, so it takes only idle time, and is given up for a write-back that is awaited (D13).
+        // Until its turn, it makes way for a write-back that is awaited (D13).
         Chore::Fingerprint => {
-            let work = async {
-                disk.io.sleep(disk.config.log_interval).await;
-                Some(job.run(&Array::in_idle_time(&disk)).await)
+            let turn = async {
+                disk.io.sleep_until(fingerprint_at.get()).await;
+                true
             };
-            race(work, disk.until(|state| is_home_awaited(state).then_some(None))).await
+            if race(turn, disk.until(|state| is_home_awaited(state).then_some(false))).await {
+                let result = job.run(&Fingerprinting::of(&disk)).await;
+                fingerprint_at.set(disk.io.now() + disk.config.log_interval);
+                Some(result)
+            } else {
+                None
+            }
         }
         Chore::WriteBack if job.resumes_pass() && is_outdated(&disk, job.goal()) => Some(Ok(job.give_up_pass())),
         Chore::WriteBack => {

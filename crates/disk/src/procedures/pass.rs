@@ -1,6 +1,8 @@
 //! When a pass of write-back commits what it has done so far. journal/write-back-in-rounds.md has the reasons.
 
-use crate::state::disk::Disk;
+use crate::state::disk::{Disk, State};
+use crate::state::marks::needs_write_back;
+use crate::state::owner::Owner;
 use blockpool_block::Time;
 use blockpool_store::{Epoch, Position};
 use std::time::Duration;
@@ -35,6 +37,10 @@ impl Rounds {
         let ends = may_end && (age > 2 * round_began.since(self.owned_since) || is_outdated(disk, goal));
         (!ends).then(|| FEWEST_RUNS.max(age.div_duration_f64(TIME_FOR_RUN) as usize))
     }
+}
+
+pub(super) fn is_home_awaited(state: &State) -> bool {
+    state.home_waiters > 0 && state.serving().and_then(Owner::view).is_some_and(needs_write_back)
 }
 
 /// Whether all who wait need another pass than the one with this goal. That one skips what has been written over since,

@@ -6,7 +6,7 @@ use super::loading::{Loading, Reason, Unchecked, own_blocks};
 use crate::interface::output::Output;
 use crate::state::adopted::Stay;
 use crate::state::disk::Disk;
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fill, Image, Survey};
+use blockpool_block::{Block, BlockAddr, BlockRange, Fill, Survey};
 use blockpool_store::{Content, Extent, Purpose, View};
 use futures::future::{OptionFuture, join, join_all};
 
@@ -55,7 +55,7 @@ impl Gathering {
 
     /// Takes what this host's memory has, and returns the extents that are still needed.
     pub fn fill_from_memory(&mut self, disk: &Disk, stay: Stay, view: &View, mut extents: Vec<Extent>) -> Vec<Extent> {
-        let image_end = view.description().origin.as_ref().map_or(0, blocks_of_image);
+        let image_end = view.description().origin_blocks();
         extents.retain_mut(|Extent { range, content }| {
             let cached = |(addr, fingerprint)| (addr, disk.memory.store.get(&fingerprint, disk.id().0));
             match content {
@@ -116,7 +116,7 @@ pub(crate) async fn survey(disk: &Disk, view: &View, range: BlockRange, mut surv
     }
     let origin = view.description().origin.as_ref();
     if let Some(rest) = survey.undecided(range.start) {
-        let image_end = origin.map_or(0, blocks_of_image);
+        let image_end = view.description().origin_blocks();
         let extents = view.locate_first(&Array::of(disk), rest, Purpose::GuestRead).await;
         let parts = extents.into_iter().flat_map(|Extent { range, content }| {
             let zeros = zeros_in(&range, &content, image_end);
@@ -138,8 +138,4 @@ fn zeros_in(range: &BlockRange, content: &Content, image_end: BlockAddr) -> Bloc
         Content::Unwritten => image_end.clamp(range.start, range.end)..range.end,
         Content::Block { .. } | Content::Adopted | Content::Unreadable => range.end..range.end,
     }
-}
-
-fn blocks_of_image(image: &Image) -> u64 {
-    image.volume.size_bytes.div_ceil(BLOCK_BYTES as u64)
 }

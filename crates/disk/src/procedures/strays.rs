@@ -26,8 +26,16 @@ pub(crate) async fn overwriting_log(disk: &Disk, view: &View, keeps: bool) -> Re
     let Some(home) = &view.description().home else { return Ok(Vec::new()) };
     let (end, mut pieces, mut entries) = (view.description().blocks(), Vec::new(), Vec::<(BlockRange, Block)>::new());
     let mut copy = Kept { disk, file: None };
-    for start in (0..end).step_by(BLOCKS_AT_ONCE as usize) {
-        let strays = lacking(disk, view, &home.volume, start..end.min(start + BLOCKS_AT_ONCE)).await?;
+    let mut next = 0;
+    loop {
+        // Beyond the image, a hole is what the disk has wherever this looks.
+        let is_in_image = next < view.description().origin_blocks();
+        let start = if is_in_image { next } else { Array::of(disk).end_of_hole(&home.volume, next).await };
+        if start >= end {
+            break;
+        }
+        next = end.min(start + BLOCKS_AT_ONCE);
+        let strays = lacking(disk, view, &home.volume, start..next).await?;
         if keeps {
             copy.add(&strays).await?;
         }

@@ -274,6 +274,7 @@ impl Rig {
             ArrayOp::Read { volume, range } => {
                 return Ok(ArrayReply::Blocks(self.array.apply_home(&volume, HomeOp::Read(range))));
             }
+            ArrayOp::FindData { .. } => return Ok(ArrayReply::Done),
             ArrayOp::Write { session, volume, start, blocks } => (session, volume, HomeOp::Write(start, blocks)),
             ArrayOp::Discard { session, volume, range, .. } => (session, volume, HomeOp::Zero(range)),
             ArrayOp::Flush { session, volume } => (session, volume, HomeOp::Flush),

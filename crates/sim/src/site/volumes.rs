@@ -82,7 +82,7 @@ impl Volumes {
             }
             ArrayOp::Fence { .. } if self.fences_fail => return Err(ArrayError::Silent),
             ArrayOp::Fence { session } => drop(self.fenced.insert(session)),
-            ArrayOp::Flush { .. } | ArrayOp::Close { .. } => {}
+            ArrayOp::Flush { .. } | ArrayOp::Close { .. } | ArrayOp::FindData { .. } => {}
         }
         Ok(ArrayReply::Done)
     }

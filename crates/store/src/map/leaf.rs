@@ -39,6 +39,8 @@ enum Entry {
     KeptZeros {
         blocks: u64,
     },
+    /// A block of an adopted volume that could not be read when it was to get its fingerprint.
+    Unchecked,
 }
 
 /// It has at least one entry, and all make sense.
@@ -67,6 +69,7 @@ impl Cursor {
         let (blocks, content) = match entry {
             Entry::Zeros { blocks } => (blocks, Content::Zeros),
             Entry::KeptZeros { blocks } => (blocks, Content::KeptZeros),
+            Entry::Unchecked => (1, Content::Adopted),
             Entry::ZerosAtHome { blocks } => (blocks, Content::ZEROS_AT_HOME),
             Entry::AtHome { fingerprint } => (1, Content::at_home(fingerprint)),
             Entry::Next { fingerprint, encoding } => {
@@ -149,6 +152,7 @@ impl LeafBuilder {
             Content::ZEROS_AT_HOME => Entry::ZerosAtHome { blocks: extent.blocks() },
             Content::Block { fingerprint, place: Place(None) } => Entry::AtHome { fingerprint },
             Content::Block { fingerprint, place: Place(Some(slot)) } => self.stored(fingerprint, slot),
+            Content::Adopted if extent.blocks() == 1 => Entry::Unchecked,
             Content::Unwritten | Content::Adopted | Content::Unreadable => unreachable!("no layer holds {extent:?}"),
         };
         self.entries = append(std::mem::take(&mut self.entries), &(self.gaps.encode(&extent.range), entry));

@@ -1,4 +1,4 @@
-//! A plain disk's home volume: writing blocks back to it (S13), and fingerprinting one that was adopted (D13).
+//! Writing a plain disk's blocks back to its home volume (S13), and sampling them there (D13).
 
 use super::clean::sum_by_segment;
 use super::edit::{Edit, Finding, closed_segments};
@@ -13,8 +13,8 @@ use crate::io::{HomeOp, Io, Purpose};
 use crate::map::{LayerBuilder, Map};
 use crate::output::Output;
 use crate::view::View;
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, FolderOp, FolderReply, Set, Volume, mix};
-use std::collections::VecDeque;
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, FolderOp, FolderReply, Set, Volume, mix};
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 /// After its flush a write-back is sampled at its first block, and at its last few groups' last ones.
@@ -32,8 +32,14 @@ const LASTING_SAMPLES: usize = 12;
 /// Each takes memory while it waits for its turn.
 const OPS_AT_ONCE: usize = 512;
 
-/// One job fingerprints this many groups of blocks, which is 1 GiB. Other upkeep can run between two such jobs.
-const GROUPS_TO_FINGERPRINT: u64 = 16;
+/// Of a group's zeroed ranges, so many of the longest are searched for a sample.
+const ZEROED_SAMPLES: usize = 2;
+
+/// What one op reads.
+const SEARCHED_BLOCKS: u64 = 16;
+
+/// Allocating 2 MiB counts as one run.
+const ALLOCATED_BLOCKS_PER_RUN: u64 = 512;
 
 /// Rewrites the pass's layers from the oldest that isn't all at home, so that they point there.
 ///
@@ -51,8 +57,7 @@ pub(super) async fn write_back<I: Io>(
     let (files, volume, layers) = (output.files, &home.volume, &view.0.checkpoint.layers[..pass.layers]);
     let replaced = layers.iter().take_while(|layer| layer.is_at_home).count()..layers.len();
     let map = Map::of_layers(&layers[replaced.clone()], &view.0.map.cache);
-    let earlier = earlier_samples(files, view, 1).await;
-    compare(files, volume, earlier.as_slice()).await?;
+    let (earlier, rotten) = confirm_volume(files, view, volume).await?;
 
     let entries = layers[replaced.clone()].iter().map(|layer| layer.entries).sum();
     let segments = emptied_by(pass, view);
@@ -76,15 +81,24 @@ pub(super) async fn write_back<I: Io>(
         if extents.last().is_some_and(|last| last.range.end > view.description().blocks()) {
             return Error::refused("the map has blocks beyond the disk's end, which can't be written back");
         }
-        let mut rest = &extents[..];
+        let mut rest = &mut extents[..];
         while !is_unfinished && rest.iter().any(|extent| !extent.content.is_at_home()) {
             let Some(runs) = next_runs(round.has_written && only.is_none()) else {
                 is_unfinished = true;
                 break;
             };
             let most = files.io.job_blocks(rest.len().min(output.settings.job_blocks as usize));
+            // An allocation takes time by its length, so a round must be able to end inside a long one.
+            let longest = (runs.max(1) as u64).saturating_mul(ALLOCATED_BLOCKS_PER_RUN);
+            if rest[0].content == Content::KeptZeros && rest[0].blocks() > longest {
+                let range = rest[0].range.start..rest[0].range.start + longest;
+                rest[0].range.start = range.end;
+                layer.extend(round.write(&[Extent { range, content: Content::KeptZeros }]).await?).await?;
+                continue;
+            }
+            let length = group_length(&rest[..most], runs);
             let group;
-            (group, rest) = rest.split_at(group_length(&rest[..most], runs));
+            (group, rest) = rest.split_at_mut(length);
             layer.extend(round.write(group).await?).await?;
         }
         round.kept.extend(rest.iter().filter_map(|extent| Some(extent.content.slot()?.file)));
@@ -104,6 +118,8 @@ pub(super) async fn write_back<I: Io>(
     if let Some(only) = only {
         return Ok(Edit { replaced: pass.layers..pass.layers, layer, dropped: &only - &round.kept, ..Edit::default() });
     }
+    // It stays listed until it is written again, so that no drain succeeds.
+    round.spread.splice(..0, rotten.filter(|address| round.older.contains(address)));
     let samples = listed_samples(round.spread, round.older);
     Ok(Edit {
         replaced,
@@ -112,6 +128,25 @@ pub(super) async fn write_back<I: Io>(
         added: Vec::new(),
         finding: Some(Finding::Round { goal: pass.goal, samples, is_unfinished }),
     })
+}
+
+/// Fails for a volume that has gone back. Gives a sample that it has, and the address of one that has rotted.
+///
+/// A single bad block among sound ones keeps no other write from the volume.
+async fn confirm_volume(
+    files: Files<'_, impl Io>,
+    view: &View,
+    volume: &Volume,
+) -> Result<(Vec<Extent>, Option<BlockAddr>)> {
+    let newest = earlier_samples(files, view, 1).await;
+    let Err(failure) = compare(files, volume, &newest).await else { return Ok((newest, None)) };
+    let mut others = earlier_samples(files, view, NEW_SAMPLES).await;
+    others.retain(|sample| !newest.contains(sample));
+    if others.is_empty() || compare(files, volume, &others).await.is_err() {
+        return Err(failure);
+    }
+    others.truncate(1);
+    Ok((others, Some(newest[0].range.start)))
 }
 
 /// Newest first. The older ones are thinned out evenly, and not dropped from the end: a guest that writes its latest
@@ -140,6 +175,9 @@ fn group_length(extents: &[Extent], most_runs: usize) -> usize {
     let is_beyond = |extent: &Extent| {
         if !extent.content.is_at_home() {
             runs += usize::from(end.replace(extent.range.end) != Some(extent.range.start));
+            if extent.content == Content::KeptZeros {
+                runs += ((extent.blocks() - 1) / ALLOCATED_BLOCKS_PER_RUN) as usize;
+            }
             trims += usize::from(extent.content.is_zeros());
         }
         runs > most_runs.max(1) || trims > OPS_AT_ONCE
@@ -260,7 +298,10 @@ impl<I: Io> Round<'_, I> {
                 }
             }
         }
-        let written = samples_of(&ops);
+        let zeroed = self.zeroed_samples(group).await;
+        self.spread.extend(zeroed.iter().map(|sample| sample.range.start));
+        let last = last.or(zeroed.first().cloned());
+        let written = [samples_of(&ops), zeroed].concat();
         self.spread.sort_by_cached_key(|address| mix(*address));
         self.spread.truncate(NEW_SAMPLES);
         self.samples.extend(last);
@@ -277,6 +318,21 @@ impl<I: Io> Round<'_, I> {
         }
         compare(self.files, self.volume, &[before.as_slice(), &written].concat()).await?;
         Ok(after)
+    }
+
+    /// Blocks that the group is about to zero. Only one that has data now can show that the volume has lost that.
+    async fn zeroed_samples(&self, group: &[Extent]) -> Vec<Extent> {
+        let mut zeroed = Vec::from_iter(group.iter().filter(|extent| extent.content.is_zeros()));
+        zeroed.sort_by_key(|extent| Reverse(extent.blocks()));
+        let search = async |BlockRange { start, end }| {
+            let start = Some(self.files.io.end_of_hole(self.volume, start).await).filter(|start| *start < end)?;
+            let read = HomeOp::Read(start..end.min(start + SEARCHED_BLOCKS));
+            let blocks = self.files.io.home(self.volume, read, self.files.purpose).await.ok()?;
+            let address = start + blocks.iter().position(|block| !block.is_zero())? as u64;
+            Some(Extent::one(address, Content::ZEROS_AT_HOME))
+        };
+        let searches = Vec::from_iter(zeroed.iter().take(ZEROED_SAMPLES).map(|extent| search(extent.range.clone())));
+        side_by_side(searches).await.into_iter().flatten().collect()
     }
 }
 
@@ -297,28 +353,4 @@ fn push_write(ops: &mut Vec<HomeOp>, address: BlockAddr, block: Block) {
         }
         _ => ops.push(HomeOp::Write(address, vec![block])),
     }
-}
-
-/// Gives fingerprints to the next unwritten blocks of an adopted volume. Write-back has never touched those.
-pub(super) async fn fingerprint<I: Io>(output: &Output<'_, I>, view: &View, home: &Home) -> Result<Edit> {
-    let (files, at_once) = (output.files, u64::from(output.settings.job_blocks));
-    let end = home.adopted.end.min(home.adopted.start.saturating_add(GROUPS_TO_FINGERPRINT * at_once));
-    let map = Map::of_layers(&view.0.checkpoint.layers, &view.0.map.cache);
-    let (mut scan, mut layer) = (map.scan(home.adopted.start..end), LayerBuilder::new(output, Some(&map)));
-    while let Some(extents) = scan.next(files).await {
-        if extents.iter().any(|extent| extent.content == Content::Unreadable) {
-            return Err(scan.failure());
-        }
-        let mut adopted = VecDeque::from(view.mark_adopted(extents));
-        adopted.retain(|extent| extent.content == Content::Adopted);
-        while !adopted.is_empty() {
-            let group = blocks::take_group(&mut adopted, files.io.job_blocks(at_once as usize) as u64);
-            let read = blocks::read(files, Some(&home.volume), &group).await;
-            let found =
-                |(address, block): (_, Result<Block>)| Ok(Extent::one(address, Content::at_home(block?.fingerprint())));
-            let extents = read.into_iter().map(found).collect::<Result<_>>()?;
-            layer.extend(extents).await?;
-        }
-    }
-    Ok(Edit { finding: Some(Finding::FingerprintedUpTo(end)), ..Edit::on_top(view, layer.finish().await?) })
 }

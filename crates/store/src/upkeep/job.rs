@@ -1,7 +1,7 @@
 //! Which job is due, and its life from the writer and back.
 
 use super::edit::{Edit, Finding, merge};
-use super::{clean, home};
+use super::{clean, fingerprint, home};
 use crate::checkpoint::{Checkpoint, Pass, merge_from};
 use crate::error::Result;
 use crate::io::{Io, Purpose};
@@ -137,7 +137,7 @@ impl Job {
             (Chore::Merge, _) => merge_layers(&output, view).await,
             (Chore::Clean, _) => clean::clean(&output, view).await,
             (Chore::WriteBack, Some(home)) => home::write_back(&output, view, home, self.pass, next_runs).await,
-            (Chore::Fingerprint, Some(home)) => home::fingerprint(&output, view, home).await,
+            (Chore::Fingerprint, Some(home)) => fingerprint::next_part(&output, view, home).await,
             (Chore::WriteBack | Chore::Fingerprint, None) => unreachable!("only a plain disk has these chores"),
         };
         let edit = output.discard_on_error(edit).await?;

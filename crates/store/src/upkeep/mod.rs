@@ -6,6 +6,7 @@
 
 mod clean;
 mod edit;
+mod fingerprint;
 mod home;
 mod job;
 

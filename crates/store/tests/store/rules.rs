@@ -191,14 +191,23 @@ impl Io for BadSector<'_> {
 }
 
 #[test]
-#[should_panic(expected = "a bad sector stops the fingerprinting")]
 fn the_rest_of_an_adopted_volume_gets_fingerprints_despite_a_bad_sector() {
     let mut description = plain(64);
     description.home.as_mut().unwrap().adopted = 0..64;
     let mut disk = Disk::new(description, Settings::tiny());
     let job = disk.writer.upkeep(disk.position(), true).unwrap();
     assert_eq!(job.chore(), Chore::Fingerprint);
-    assert!(block_on(job.run(&BadSector(&disk.array))).is_ok(), "a bad sector stops the fingerprinting");
+    let prepared = block_on(job.run(&BadSector(&disk.array))).unwrap();
+    block_on(disk.writer.commit(&disk.array, &prepared)).unwrap();
+    assert_eq!(disk.upkeep().unwrap(), []);
+    let report = block_on(check(&BadSector(&disk.array), &disk.open())).unwrap();
+    assert_eq!((report.checked_blocks, report.unchecked_blocks, report.unreadable_blocks), (63, 1, 1));
+    assert_eq!(export(&disk.array, &disk.open()).1, [0; 0], "a sector that comes back is served");
+
+    disk.write([5]);
+    disk.checkpoint();
+    disk.upkeep().unwrap();
+    assert_eq!(block_on(check(&disk.array, &disk.open())).unwrap().unchecked_blocks, 0);
 }
 
 #[test]

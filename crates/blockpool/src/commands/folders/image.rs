@@ -68,9 +68,10 @@ impl CheckedImage {
         (self.has_lost_index || !pieces.all(std::future::ready).await).then(|| self.layout.volume().name)
     }
 
-    /// Checks a copy of the image instead.
+    /// Checks a copy of the image instead. A longer one must have zeros in the rest of the image's last block.
     pub fn at(self, copy: &Volume) -> CheckedImage {
-        CheckedImage { volume: Volume { size_bytes: self.volume.size_bytes, ..copy.clone() }, ..self }
+        let size_bytes = copy.size_bytes.clamp(self.volume.size_bytes, self.blocks() * BLOCK);
+        CheckedImage { volume: Volume { size_bytes, ..copy.clone() }, ..self }
     }
 
     pub fn blocks(&self) -> u64 {

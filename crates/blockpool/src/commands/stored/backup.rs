@@ -100,10 +100,10 @@ impl FromFolder {
             Some(_) if is_in_folder => {
                 ensure!(is_same(file, &own), "the folder has the disk's volume, so leave --volume out; {TRUST_FILES}");
             }
-            Some(_) => ensure!(
-                !std::fs::read_dir(&self.folder)?.flatten().any(|entry| is_same(file, &entry.path())),
-                "{path} is another volume of the folder, or a LUN as it is today; {TRUST_FILES}"
-            ),
+            Some(_) if std::fs::read_dir(&self.folder)?.flatten().any(|entry| is_same(file, &entry.path())) => {
+                bail!("{path} is another volume of the folder, or a LUN as it is today; {TRUST_FILES}")
+            }
+            Some(_) => bail!("its volume has no fingerprints yet, so nothing shows that {path} is that; {TRUST_FILES}"),
         }
         let has_identity = is_same(file, &identity_link(&self.folder, volume.id));
         ensure!(has_identity || size_bytes == volume.size_bytes, "{path} is larger than the disk was; {TRUST_FILES}");

@@ -97,7 +97,7 @@ async fn check(source: Source<'_>, disk: &StoredDisk, images: &mut Images) -> Re
     Ok(Checked {
         sound: report.is_clean(),
         checked_bytes: report.checked_blocks * BLOCK,
-        unchecked_bytes: home.map_or(0, |home| (home.adopted.end - home.adopted.start) * BLOCK),
+        unchecked_bytes: report.unchecked_blocks * BLOCK,
         unreadable_bytes: report.unreadable_blocks * BLOCK,
         unreadable: report.unreadable.iter().map(|range| (range.start * BLOCK, range.end * BLOCK)).collect(),
         damaged_files: report.damaged_files.iter().map(ToString::to_string).collect(),

@@ -205,7 +205,7 @@ fn a_link_in_a_snapshot_is_not_taken_for_the_volume_as_it_was() {
         let refusal = cluster.fails(&format!("disk restore vm --from {snapshot} --as old{option}"));
         assert!(refusal.contains(reason) || refusal.contains("not what was written there"), "{refusal}");
     }
-    cluster.ok(&format!("disk restore vm --from {snapshot} --as old --volume {luns_snapshot}"));
+    cluster.ok(&format!("disk restore vm --from {snapshot} --as old --volume {luns_snapshot} --trust-files"));
     cluster.assert_holds(1, "old", &then);
     cluster.assert_holds(1, "vm", &[3; MIB]);
 }

@@ -120,7 +120,7 @@ impl Array {
                 self.end_session(session);
                 return Ok(ArrayReply::Done);
             }
-            ArrayOp::Close { .. } => return Ok(ArrayReply::Done),
+            ArrayOp::Close { .. } | ArrayOp::FindData { .. } => return Ok(ArrayReply::Done),
             ArrayOp::Write { session, volume, start, blocks } => (session, volume, HomeOp::Write(start, blocks)),
             ArrayOp::Discard { session, volume, range, .. } => (session, volume, HomeOp::Zero(range)),
             ArrayOp::Flush { session, volume } => (session, volume, HomeOp::Flush),
