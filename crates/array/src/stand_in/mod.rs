@@ -94,6 +94,16 @@ impl StandIn {
         Ok(all.into())
     }
 
+    /// Up to the end of its last data, since the stand-in tells no sizes.
+    pub async fn present_size(&self, volume: &Volume) -> Result<u64, Error> {
+        let mut end = volume.size_bytes.next_multiple_of(blockpool_block::BLOCK_BYTES as u64);
+        let mut size_bytes = volume.size_bytes;
+        while let Some(data) = self.next_data(volume, end).await?.filter(|data| data.end > end) {
+            (end, size_bytes) = (data.end, data.end);
+        }
+        Ok(size_bytes)
+    }
+
     pub async fn next_data(&self, volume: &Volume, offset: u64) -> Result<Option<Range<u64>>, Error> {
         match self.command(Command::NextData { volume: volume.id, offset }).await? {
             Reply::Data(data) => Ok(data),

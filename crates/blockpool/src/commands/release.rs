@@ -122,7 +122,11 @@ impl Operator {
         let compared = self
             .bars
             .while_checking(&disk.name, async {
-                compare_home(&self.array, &open_closed(&self.array, disk.id, &head).await?).await
+                let view = open_closed(&self.array, disk.id, &head).await?;
+                compare_home(&self.array, &view).await?;
+                // A VM will get all of the volume, also a part whose growth a reopen has given up.
+                let whole = Volume { size_bytes: self.array.present_size(home).await?, ..home.clone() };
+                self.ensure_zeros(&whole, view.description().size_bytes).await
             })
             .await;
         self.end_if_unchanged(disk, &head, compared.map(|()| home.id)).await.map(drop)

@@ -71,7 +71,7 @@ impl Operator {
     }
 
     /// The volume is to hold the whole disk, whose new part is zeros (D13). Only what others have added can fail this.
-    async fn ensure_zeros(&self, volume: &Volume, start: u64) -> Result<()> {
+    pub(super) async fn ensure_zeros(&self, volume: &Volume, start: u64) -> Result<()> {
         let (bar, mut offset) = (self.byte_bar("checking", volume.size_bytes.saturating_sub(start)), start);
         while let Some(data) = self.array.next_data(volume, offset).await?.filter(|it| it.start < volume.size_bytes) {
             offset = data.end.min(volume.size_bytes);
