@@ -7,7 +7,7 @@ scripts! {
     handover_overwrites_running_source, [], Fixed;
     small_damage_costs_later_batches, [], Open("KiB of damage, which held no data, have");
     idle_disks_garbage_keeps_array_full, [LoopDevices], Open("busy can't be drained for lack of room");
-    odd_resize_stops_luns_write_back, [LoopDevices], Open("no drain succeeds after the resize");
+    odd_resize_stops_luns_write_back, [LoopDevices], Fixed;
     backup_hangs_while_etcd_is_down, [], Open("with etcd down, the backup's read gives");
     lost_last_segment_blocks_reopen, [], Fixed;
     lost_path_pins_durable_flush_vm, [Qemu, Fuse], Open("the migration has not ended after a minute");
