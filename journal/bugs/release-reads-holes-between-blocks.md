@@ -6,7 +6,7 @@
 
 **Cause.** The check asked for the end of a hole only in runs of over 64 MiB.
 
-**Fix.** It joins runs of zeros, and asks for each that is longer than one read.
+**Fix.** It joins runs of zeros, and asks for each that is longer than one read. That alone still took over a minute, since the kernel lets one search of a file run at a time. So a search is now one seek in place of two, and a short read has none.
 
 **Cost.** One more request for each such run.
 

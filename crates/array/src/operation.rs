@@ -24,7 +24,7 @@ pub enum Operation {
 pub enum Outcome {
     Done,
     Bytes(Bytes),
-    NextData(Option<Range<u64>>),
+    NextData(Option<u64>),
     Session(SessionId),
     Failed(Error),
 }
@@ -67,7 +67,7 @@ impl From<Outcome> for ArrayResult {
             Outcome::Done => Ok(ArrayReply::Done),
             Outcome::Bytes(bytes) => Ok(ArrayReply::Blocks(Block::split(&bytes))),
             Outcome::NextData(data) => {
-                Ok(ArrayReply::HoleUpTo(data.map_or(u64::MAX, |it| it.start / BLOCK_BYTES as u64)))
+                Ok(ArrayReply::HoleUpTo(data.map_or(u64::MAX, |start| start / BLOCK_BYTES as u64)))
             }
             Outcome::Session(session) => Ok(ArrayReply::Session(session)),
             Outcome::Failed(error) => Err(error.into()),
@@ -83,7 +83,7 @@ impl Array {
             Operation::Read { volume, bytes } => {
                 self.read_within_share(&volume, bytes.start, length(&bytes) as usize).await.map(Outcome::Bytes)
             }
-            Operation::FindData { volume, offset } => self.next_data(&volume, offset).await.map(Outcome::NextData),
+            Operation::FindData { volume, offset } => self.start_of_data(&volume, offset).await.map(Outcome::NextData),
             Operation::Write { session, volume, offset, bytes } => {
                 self.write(session, &volume, offset, bytes).await.map(done)
             }

@@ -104,6 +104,10 @@ impl StandIn {
         Ok(size_bytes)
     }
 
+    pub async fn start_of_data(&self, volume: &Volume, offset: u64) -> Result<Option<u64>, Error> {
+        Ok(self.next_data(volume, offset).await?.map(|data| data.start))
+    }
+
     pub async fn next_data(&self, volume: &Volume, offset: u64) -> Result<Option<Range<u64>>, Error> {
         match self.command(Command::NextData { volume: volume.id, offset }).await? {
             Reply::Data(data) => Ok(data),

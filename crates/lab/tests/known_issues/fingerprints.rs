@@ -11,6 +11,7 @@ scripts! {
     release_keeps_given_up_growth, [], Fixed;
     release_skips_clones_grown_part, [], Fixed;
     reopen_mixes_moments_of_adopted_disk, [], Fixed;
+    refused_reopen_has_a_way_out, [], Fixed;
     write_through_starves_fingerprints, [], Fixed;
     release_reads_holes_between_blocks, [Fuse], Fixed;
     trim_of_thin_disk_fills_array, [LoopDevices], Fixed;

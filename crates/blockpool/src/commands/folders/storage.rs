@@ -18,6 +18,9 @@ use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+/// Reading so much costs no more than asking whether it is a hole.
+const OP_BYTES: u64 = 64 << 10;
+
 #[derive(Clone)]
 pub enum Storage {
     /// A home volume is written outside any session, so it must be one that no host uses yet.
@@ -125,11 +128,12 @@ impl Storage {
         Ok(self.blocks(volume, at..at + 1).await?.remove(0))
     }
 
-    /// One block for each address. A hole isn't read.
+    /// One block for each address. A long hole isn't read.
     pub async fn blocks(&self, volume: &Volume, blocks: Range<u64>) -> Result<Vec<Block>, Error> {
         let bytes = blocks.start * BLOCK..blocks.end * BLOCK;
         count_read(bytes.end - bytes.start);
-        if self.next_data(volume, bytes.start).await?.is_none_or(|data| data >= bytes.end) {
+        let is_long = bytes.end - bytes.start > OP_BYTES;
+        if is_long && self.next_data(volume, bytes.start).await?.is_none_or(|data| data >= bytes.end) {
             return Ok(blocks.map(|_| Block::ZERO).collect());
         }
         let read = match self.clone() {
@@ -144,13 +148,12 @@ impl Storage {
 
     /// The first byte from `offset` on that is not in a hole.
     pub async fn next_data(&self, volume: &Volume, offset: u64) -> Result<Option<u64>, Error> {
-        let data = match self {
-            Storage::Array(array) => array.next_data(volume, offset).await?,
+        Ok(match self {
+            Storage::Array(array) => array.start_of_data(volume, offset).await?,
             Storage::Backup(backup) => {
-                blockpool_array::next_data(&backup.placed(volume)?.file, offset..volume.size_bytes)
+                blockpool_array::next_data(&backup.placed(volume)?.file, offset..volume.size_bytes).map(|it| it.start)
             }
-        };
-        Ok(data.map(|data| data.start))
+        })
     }
 }
 
