@@ -128,14 +128,18 @@ impl Storage {
         Ok(self.blocks(volume, at..at + 1).await?.remove(0))
     }
 
-    /// One block for each address. A long hole isn't read.
+    /// One block for each address. A hole isn't read.
     pub async fn blocks(&self, volume: &Volume, blocks: Range<u64>) -> Result<Vec<Block>, Error> {
-        let bytes = blocks.start * BLOCK..blocks.end * BLOCK;
-        count_read(bytes.end - bytes.start);
-        let is_long = bytes.end - bytes.start > OP_BYTES;
-        if is_long && self.next_data(volume, bytes.start).await?.is_none_or(|data| data >= bytes.end) {
+        if self.next_data(volume, blocks.start * BLOCK).await?.is_none_or(|data| data >= blocks.end * BLOCK) {
+            count_read((blocks.end - blocks.start) * BLOCK);
             return Ok(blocks.map(|_| Block::ZERO).collect());
         }
+        self.read_blocks(volume, blocks).await
+    }
+
+    async fn read_blocks(&self, volume: &Volume, blocks: Range<u64>) -> Result<Vec<Block>, Error> {
+        let bytes = blocks.start * BLOCK..blocks.end * BLOCK;
+        count_read(bytes.end - bytes.start);
         let read = match self.clone() {
             Storage::Array(array) => array.read(volume, bytes.start, (bytes.end - bytes.start) as usize).await?,
             Storage::Backup(backup) => {
@@ -173,6 +177,9 @@ impl Io for Storage {
 
     async fn home(&self, volume: &Volume, op: HomeOp, _: Purpose) -> Result<Vec<Block>, ArrayError> {
         match (op, self) {
+            (HomeOp::Read(range), _) if (range.end - range.start) * BLOCK <= OP_BYTES => {
+                return Ok(self.read_blocks(volume, range).await?);
+            }
             (HomeOp::Read(range), _) => return Ok(self.blocks(volume, range).await?),
             (_, Storage::Backup(_)) => unreachable!("a backup is only read"),
             (HomeOp::Write(start, blocks), Storage::Array(array)) => {
