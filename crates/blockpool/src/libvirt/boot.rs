@@ -13,15 +13,12 @@ const LIBVIRTS_UNITS: [&str; 3] = ["libvirtd.service", "virtqemud.service", "lib
 
 /// Calls the daemon ready before its time, but only if libvirt waits. Otherwise `systemctl start` still proves that it serves.
 pub fn let_libvirt_start_in_time() {
-    if std::env::var_os("NOTIFY_SOCKET").is_none() {
-        return;
-    }
     thread::spawn(|| {
         thread::sleep(HOLD_LIBVIRT_FOR);
         while let Ok(output) = Command::new("systemctl").args(["list-jobs", "--no-legend", "--full"]).output() {
             let jobs = String::from_utf8_lossy(&output.stdout);
             let has_job = |unit: &str| jobs.split_whitespace().any(|word| word == unit);
-            if output.status.success() && !has_job("blockpool.service") {
+            if !has_job("blockpool.service") {
                 return;
             }
             if LIBVIRTS_UNITS.into_iter().any(has_job) && sd_notify::notify(&[NotifyState::Ready]).is_ok() {
