@@ -163,6 +163,8 @@ impl Catalog {
             };
             let known = self.mailbox.ask(|asker| Event::KnownHead(record.id, asker)).await.flatten();
             let head = self.remember_disk(record.clone(), newest([known, witnessed.as_ref().ok().cloned().flatten()]));
+            // A reset or a revert may be about to change the size, and there is no VM to let in.
+            let head = head.filter(|head| !head.is_just_cleared() || asked.contains('@'));
             match (head.map(|head| self.open_disk(&record, head, asked)), witnessed) {
                 (Some(Ok((info, mut opened))), _) => {
                     *opened.guessed_size().expect("it is a disk") = Some(info.size_bytes..=info.size_bytes);

@@ -1,6 +1,6 @@
 //! `disk reset` (D12, D15).
 
-use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, wait_until};
+use crate::harness::{Cluster, MIB, Run, assert_same, nbd, random_bytes, wait_until};
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::array::MountFault;
 use blockpool_lab::cluster::Backend;
@@ -19,6 +19,12 @@ fn with_images_on(backend: Backend) -> (Cluster, Vec<u8>, Vec<u8>) {
 }
 
 #[track_caller]
+/// A copy must not go on into other content (D16).
+fn assert_fails_to_read(reader: &mut nbd::Client) {
+    reader.send(&nbd::request(nbd::READ, 0, 4096)).unwrap();
+    assert_eq!(reader.reply().unwrap(), libc::EIO as u32);
+}
+
 fn assert_reads(cluster: &Cluster, disk: &str, expected: &[u8]) {
     (0..3).for_each(|host| assert_same(disk, &cluster.content(&cluster.uri(host, disk)), expected));
 }
@@ -35,7 +41,7 @@ fn a_clone_goes_back_to_its_image_and_on_to_a_larger_one() {
     assert_eq!(reader.read(4096, 4096), [2; 4096]);
 
     cluster.ok("disk reset vm");
-    assert_same("an old connection", &reader.read(0, MIB), &old);
+    assert_fails_to_read(&mut reader);
     assert_reads(&cluster, "vm", &old);
     assert_eq!(cluster.connect(1, "other").read(0, 4096), [3; 4096]);
 
@@ -48,7 +54,7 @@ fn a_clone_goes_back_to_its_image_and_on_to_a_larger_one() {
     assert!(cluster.fails("image delete old").contains("1 clones"));
     cluster.ok("disk delete other");
     cluster.ok("image delete old");
-    assert_same("an old connection", &reader.read(0, MIB), &new[..MIB]);
+    assert_fails_to_read(&mut reader);
     cluster.ok("drain");
     assert_same("its folder", &cluster.exported("vm"), &new);
     cluster.ok("disk delete vm");
