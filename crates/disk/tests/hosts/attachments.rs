@@ -309,6 +309,7 @@ fn a_disk_does_not_grow_while_it_has_an_incoming_token() {
     let (mut rig, disk, ..) = running_guest();
     let seen = rig.head(disk).attachments_since;
     rig.attach_incoming(1, disk);
-    let grow = Command::Alter { change: blockpool_store::Change::Grow { size_bytes: 1 << 36 }, seen };
-    assert!(matches!(rig.command(0, disk, grow), Err(CommandError::Refused(_))));
+    let grow = Command::Alter { change: blockpool_store::Change::Grow { size_bytes: 1 << 45 }, seen };
+    let outcome = rig.command(0, disk, grow);
+    assert!(matches!(outcome, Err(CommandError::Refused(_))), "{outcome:?}");
 }
