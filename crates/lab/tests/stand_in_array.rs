@@ -232,7 +232,10 @@ async fn a_session_that_was_opened_while_the_marker_changed_is_never_used() {
         new.write_marker(ClusterId(2), Some(ClusterId(1))).await.unwrap();
         Instant::now()
     };
-    let open = async { tokio::time::timeout(Duration::from_secs(3), old.open_session()).await.map(|_| Instant::now()) };
+    let open = async {
+        let session = tokio::time::timeout(Duration::from_secs(3), old.open_session()).await;
+        matches!(session, Ok(Ok(_))).then(Instant::now)
+    };
     let (changed_at, opened_at) = tokio::join!(recover, open);
-    assert!(!opened_at.is_ok_and(|opened_at| opened_at > changed_at));
+    assert!(!opened_at.is_some_and(|opened_at| opened_at > changed_at));
 }

@@ -248,7 +248,12 @@ async fn a_lost_write_ends_when_its_writer_has_been_settled_on_a_new_mount() {
     let writer = new_writer(&old, "a").await;
 
     let [old_marks, new_marks] = [&old, &new].map(|folder| folder.path().join(".sessions"));
-    fs::write(&new_marks, "").unwrap();
+    // The writer must still read its fence mark, or it would not begin the write.
+    fs::create_dir_all(new_marks.join("v2/fenced")).unwrap();
+    for mark in fs::read_dir(old_marks.join("v2/fenced")).unwrap().map(Result::unwrap) {
+        let copy = fs::File::create(new_marks.join("v2/fenced").join(mark.file_name())).unwrap();
+        copy.set_len(mark.metadata().unwrap().len()).unwrap();
+    }
     rustix::fs::renameat_with(CWD, &old_marks, CWD, &new_marks, RenameFlags::EXCHANGE).unwrap();
     // The kernel kills the writer in the middle of its next write.
     for resource in [Resource::Core, Resource::Fsize] {
@@ -256,6 +261,7 @@ async fn a_lost_write_ends_when_its_writer_has_been_settled_on_a_new_mount() {
     }
     a.write(session, &disk, 4096, bytes(4096, 1)).await.unwrap_err();
     wait_for_end(writer).await;
+    fs::remove_dir_all(&old_marks).and_then(|()| fs::write(&old_marks, "")).unwrap();
     assert_eq!(a.fence(session).await, Err(Error::StillWriting { volumes: Some(vec![disk.id]) }));
 
     let _next = restart(&new, "a").await;

@@ -139,7 +139,9 @@ fn metrics_say_where_reads_were_served_from() {
     cluster.import("golden", &random_bytes(1, 8 * MIB));
     let total = |name: &str, label: &str| (0..3).map(|host| cluster.metrics(host).get(name, label)).sum::<f64>();
     let from = |source: &str| total("blockpool_read_bytes_total", &format!("source=\"{source}\""));
-    let array_bytes = || cluster.array_metrics().get("array_bytes_total", "op=\"read\"");
+    let all_array_bytes = || cluster.array_metrics().get("array_bytes_total", "op=\"read\"");
+    let of_import = all_array_bytes();
+    let array_bytes = || all_array_bytes() - of_import;
 
     for (n, host) in [0, 1, 2, 1, 1, 1, 1, 1].into_iter().enumerate() {
         cluster.ok(&format!("disk clone vm-{n} --from golden"));
