@@ -46,10 +46,9 @@ impl Machine {
         if let Some(secret) = self.managed.vault_secret()? {
             return Ok(Some((Config::load(DEFAULT_PATH.as_ref())?, secret)));
         }
-        let is_ours = fs::read_to_string(DEFAULT_PATH).is_ok_and(|text| text.starts_with(HEADER));
         let tls = Config::load(DEFAULT_PATH.as_ref()).map_or(TLS_DIR.into(), |config| config.tls.dir);
         ensure!(
-            is_ours || !tls.join(CERT_FILE).exists(),
+            has_written_config() || !tls.join(CERT_FILE).exists(),
             "this machine has been set up by hand (docs/own-etcd.md); if it has left that cluster, move {} away",
             tls.display()
         );
@@ -58,8 +57,6 @@ impl Machine {
 
     /// Checks all that could keep the services from starting, and writes nothing on this machine.
     pub async fn plan(&self, options: &HostOptions, cluster: &Invitation) -> Result<Config> {
-        let at = |port| SocketAddr::new(self.managed.address, port);
-        let usual_memory = (Meminfo::current()?.mem_total / 4 / MIB * MIB).min(MOST_USUAL_MEMORY_BYTES);
         let directory = std::path::absolute(&options.array)?;
         ensure!(directory.to_str().is_some(), "the array's path must be UTF-8");
         let config = Config {
@@ -68,20 +65,7 @@ impl Machine {
             tls: TlsConfig { dir: TLS_DIR.into() },
             array: ArrayConfig::Files { directory, fence: cluster.fence.clone() },
             redo: cluster.redo.clone(),
-            host: Some(HostConfig {
-                name: options.name.clone().unwrap_or_else(machine_name),
-                domain: options.domain.clone(),
-                memory: options.memory.unwrap_or(usual_memory),
-                listen: at(HOST_PORT),
-                advertise: None,
-                nbd_socket: NBD_SOCKET.into(),
-                nbd_listen: None,
-                metrics_listen: Some(at(METRICS_PORT)),
-                sharing: true,
-                prewarm: true,
-                clock_may_stop: None,
-                polling: None,
-            }),
+            host: Some(self.plan_host(options)?),
         };
         let address = self.managed.address;
         ensure!(
@@ -91,7 +75,8 @@ impl Machine {
         Config::parse(&config.to_toml()).map_err(|why| anyhow!(why))?;
         crate::commands::check_holder(&config.host()?.name)?;
         blockpool_daemon::check_memory(config.host()?.memory)?;
-        for port in [at(HOST_PORT), at(METRICS_PORT), self.managed.client_port(), self.managed.peer_port()] {
+        let ports = [config.host()?.listen, self.managed.client_port(), self.managed.peer_port()];
+        for port in ports.into_iter().chain(config.host()?.metrics_listen) {
             TcpListener::bind(port).with_context(|| {
                 format!("can't listen on {port}; check --address, and that no other program uses it")
             })?;
@@ -101,6 +86,50 @@ impl Machine {
         ensure_mounted(&options.array)?;
         Array::new(&config.array, None).check_mount().await?;
         Ok(config)
+    }
+
+    /// A machine that has been a host keeps each setting that no option names. Its domain keeps copies in other racks.
+    fn plan_host(&self, options: &HostOptions) -> Result<HostConfig> {
+        let host = self.former_host()?.map_or_else(|| self.usual_host(), Ok)?;
+        Ok(HostConfig {
+            name: options.name.clone().unwrap_or(host.name),
+            domain: options.domain.clone().or(host.domain),
+            memory: options.memory.unwrap_or(host.memory),
+            ..host
+        })
+    }
+
+    /// The settings of an earlier `init` or `join`, as edited since. Its ports move to the machine's present address.
+    fn former_host(&self) -> Result<Option<HostConfig>> {
+        let config = match Config::load(DEFAULT_PATH.as_ref()) {
+            Err(_) if !has_written_config() => return Ok(None),
+            loaded => loaded.context("can't keep this machine's settings; mend the file, or move it away")?,
+        };
+        let (Some(former), Some(mut host)) = (config.etcd.managed, config.host) else { return Ok(None) };
+        let ports =
+            [Some(&mut host.listen), host.advertise.as_mut(), host.nbd_listen.as_mut(), host.metrics_listen.as_mut()];
+        for port in ports.into_iter().flatten().filter(|port| port.ip() == former.address) {
+            port.set_ip(self.managed.address);
+        }
+        Ok(Some(host))
+    }
+
+    fn usual_host(&self) -> Result<HostConfig> {
+        let at = |port| SocketAddr::new(self.managed.address, port);
+        Ok(HostConfig {
+            name: machine_name(),
+            domain: None,
+            memory: (Meminfo::current()?.mem_total / 4 / MIB * MIB).min(MOST_USUAL_MEMORY_BYTES),
+            listen: at(HOST_PORT),
+            advertise: None,
+            nbd_socket: NBD_SOCKET.into(),
+            nbd_listen: None,
+            metrics_listen: Some(at(METRICS_PORT)),
+            sharing: true,
+            prewarm: true,
+            clock_may_stop: None,
+            polling: None,
+        })
     }
 
     pub fn issue_certificate(&self, authority: &Authority, name: &str) -> Result<Credentials> {
@@ -125,6 +154,10 @@ impl Machine {
         self.managed.set_seat(seat)?;
         Ok(self.managed.set_vault_secret(Some(cluster.vault_secret))?)
     }
+}
+
+fn has_written_config() -> bool {
+    fs::read_to_string(DEFAULT_PATH).is_ok_and(|text| text.starts_with(HEADER))
 }
 
 /// A repeated run changes no setting, and must not seem to.
