@@ -73,7 +73,6 @@ impl From<etcd_client::Error> for EtcdError {
         }
         // The outer errors only say "transport error".
         let causes = std::iter::successors(std::error::Error::source(status), |cause| cause.source());
-        let why = causes.last().map_or_else(|| status.message().to_owned(), ToString::to_string);
-        if why.contains("CertificateRevoked") { EtcdError::Revoked } else { EtcdError::Unreachable(why) }
+        EtcdError::Unreachable(causes.last().map_or_else(|| status.message().to_owned(), ToString::to_string))
     }
 }

@@ -7,6 +7,7 @@ mod accept;
 mod authority;
 mod credentials;
 mod gate;
+mod probe;
 mod serial;
 mod vault;
 
