@@ -46,6 +46,8 @@ pub struct Census {
     pub revoked: BTreeSet<Serial>,
     /// The host's daemon has registered, and has not been forgotten since.
     pub is_host_known: bool,
+    /// It has registered, and has been forgotten since.
+    pub is_host_forgotten: bool,
 }
 
 impl Census {
@@ -71,6 +73,11 @@ impl Quorum {
         self.0.replace(urls);
     }
 
+    /// The next request goes to another member.
+    pub fn ask_another(&self) {
+        self.0.give_up_current();
+    }
+
     /// With a `cluster_id`, members of any other count as silent.
     pub async fn census(&self, host: &str, cluster_id: Option<u64>) -> Result<Census, EtcdError> {
         let ask = |mut client: Client| async move {
@@ -80,12 +87,14 @@ impl Quorum {
             if cluster_id.is_some_and(|id| id != read.cluster_id) {
                 return Err(EtcdError::Unreachable("it belongs to another etcd; see docs/recovery.md".into()));
             }
+            let entry = read.first(0).map(decode::<HostEntry>).transpose()?;
             Ok(Census {
                 cluster_id: read.cluster_id,
                 revision: read.revision,
                 members: client.member_list().await?.members().iter().map(EtcdMember::from).collect(),
                 revoked: serials(read.all(1)),
-                is_host_known: read.first(0).map(decode::<HostEntry>).transpose()?.is_some_and(|entry| !entry.retired),
+                is_host_known: entry.as_ref().is_some_and(|entry| !entry.retired),
+                is_host_forgotten: entry.is_some_and(|entry| entry.retired),
             })
         };
         self.0.call(ONE_ROUND, ask).await

@@ -9,7 +9,7 @@ mod plan;
 mod ports;
 
 use crate::process::tell_systemd;
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use blockpool_cluster::etcd::{Census, EtcdError, EtcdMember, Quorum, VOTERS, member_name};
 use blockpool_cluster::tls::Credentials;
 use blockpool_config::{Managed, Seat};
@@ -75,6 +75,13 @@ impl Keeper<'_> {
             Err(EtcdError::Revoked) if self.seat != Seat::None => return self.take(Seat::None).await,
             census => census?,
         };
+        if plan::is_outdated(&self.seat, &census) {
+            self.quorum.ask_another();
+            bail!(
+                "etcd's member at {} takes itself for the only one, so its data may be old; see docs/recovery.md",
+                census.endpoints().join(", ")
+            );
+        }
         self.save(&census)?;
         match plan::next_step(&self.seat, &census, &self.managed.peer_url()) {
             Step::Take(seat) => self.take(seat).await?,

@@ -25,6 +25,15 @@ pub fn cluster_id(seat: &Seat) -> Option<u64> {
     }
 }
 
+/// A member whose data is from the time when it was alone is a quorum by itself. Any other census needs two voters,
+/// which are most of them. So a lone voter unseats this host only if it has the record that the host was forgotten.
+pub fn is_outdated(seat: &Seat, census: &Census) -> bool {
+    match (seat, &Vec::from_iter(census.voters())[..]) {
+        (Seat::Voting { member_id, .. }, [lone]) => lone.id != *member_id && !census.is_host_forgotten,
+        _ => false,
+    }
+}
+
 pub fn next_step(seat: &Seat, census: &Census, peer_url: &str) -> Step {
     let here = census.members.iter().find(|member| member.peer_url == peer_url);
     let is_wanted = census.is_host_known && census.voters().count() < VOTERS;
@@ -56,10 +65,24 @@ mod tests {
     const VOTING: Seat = Seat::Voting { cluster_id: 1, member_id: ME };
 
     fn step(seat: &Seat, voters: &[u64], learner: Option<u64>, is_host_known: bool) -> Step {
+        next_step(seat, &census(voters, learner, is_host_known), "9")
+    }
+
+    fn census(voters: &[u64], learner: Option<u64>, is_host_known: bool) -> Census {
         let member =
             |id: u64| EtcdMember { id, peer_url: id.to_string(), client_url: None, is_learner: Some(id) == learner };
         let members = voters.iter().copied().chain(learner).map(member).collect();
-        next_step(seat, &Census { cluster_id: 1, revision: 1, members, revoked: [].into(), is_host_known }, "9")
+        Census { cluster_id: 1, revision: 1, members, revoked: [].into(), is_host_known, is_host_forgotten: false }
+    }
+
+    #[test]
+    fn a_lone_voter_unseats_only_a_host_that_it_has_forgotten() {
+        assert!(is_outdated(&VOTING, &census(&[1], None, false)));
+        assert!(is_outdated(&VOTING, &census(&[1], Some(2), true)));
+        assert!(!is_outdated(&VOTING, &Census { is_host_forgotten: true, ..census(&[1], None, false) }));
+        assert!(!is_outdated(&VOTING, &census(&[1, 2], None, true)));
+        assert!(!is_outdated(&VOTING, &census(&[ME], None, true)));
+        assert!(!is_outdated(&LEARNING, &census(&[1], Some(ME), true)));
     }
 
     #[test]
