@@ -136,8 +136,12 @@ impl Config {
         self.host.as_ref().ok_or(ConfigError::NoHost)
     }
 
+    /// Their gate starts with the revocations that this host has saved, if it can read them. etcd and the array have
+    /// those too.
     pub fn credentials(&self) -> Result<Credentials, TlsError> {
-        Credentials::load(&self.tls.dir)
+        let credentials = Credentials::load(&self.tls.dir)?;
+        credentials.gate.revoke(self.etcd.managed.iter().flat_map(Managed::revoked).flatten());
+        Ok(credentials)
     }
 
     /// None unless `blockpool init` or `join` has set this host up.

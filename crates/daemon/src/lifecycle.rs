@@ -14,9 +14,10 @@ use super::lingering::linger;
 use super::listeners::Listeners;
 use super::mailbox::{Event, Mailbox};
 use super::recovery::Presence;
+use super::revocations::Revocations;
 use super::sweeper::{Stranded, Sweeper};
 use super::users::{self, Users};
-use super::{idle_users, image_list, managed, metrics, name, process, progress, revocations};
+use super::{idle_users, image_list, managed, metrics, name, process, progress};
 use anyhow::{Context, anyhow};
 use blockpool_array::notices::{Daemon, Notices};
 use blockpool_array::{Array, ArrayConfig, Error as ArrayFailure};
@@ -65,7 +66,11 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     let users = find_users(&etcd, host, has_unnoted_users).await?;
     // Hosts that start together ask each other about the array, and must not wait for answers.
     let array = name::hanging_up(&listeners.port, find_array(&etcd, cluster, config, host, &credentials)).await?.0?;
-    let (store, ()) = tokio::join!(store_settings(&array), close_to_others(&array));
+    let revocations =
+        Revocations { etcd: etcd.clone(), notices: Notices::new(array.clone(), cluster), gate: gate.clone() };
+    let (store, (), ()) = tokio::join!(store_settings(&array), close_to_others(&array), revocations.read_array());
+    // If only the array knew that this host is revoked, etcd now refuses to register it.
+    until_etcd_answers(async || revocations.merge_with_etcd().await).await?;
     let is_free = async |last: &HostEntry| name::check_is_free(last, host, &listeners.port, &credentials).await;
     until_etcd_answers(async || name::check_may_set_replicas(&etcd, config.replicas, &host.name, &is_free).await)
         .await?;
@@ -78,7 +83,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     let me = until_etcd_answers(register).await?;
     until_etcd_answers(async || etcd.record_certificate(&certificate, &host.name).await).await?;
     // A command that revokes after this finds the host registered, and tells it.
-    gate.revoke(until_etcd_answers(async || etcd.revoked().await).await?);
+    until_etcd_answers(async || revocations.merge_with_etcd().await).await?;
     let Whereabouts { address, is_forwarded, .. } = whereabouts;
     let daemon = Daemon { name: host.name.clone(), run: me.run, address, is_forwarded };
     let membership = join(&etcd, me, host).await?;
@@ -139,7 +144,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
         membership,
         presence,
         tracer,
-        own_revocation: tokio::spawn(revocations::follow(etcd.clone(), gate.clone())),
+        own_revocation: tokio::spawn(revocations.follow()),
         nbd,
         nbd_socket: host.nbd_socket.clone(),
     };

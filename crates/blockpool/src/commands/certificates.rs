@@ -1,7 +1,7 @@
-//! Listing and revoking certificates. Hosts go by the lists in etcd. The array has both too, so that they outlive etcd.
+//! Listing and revoking certificates. Both lists are in etcd and on the array, so that they outlive the loss of either.
 
 use super::{Operator, notice, on_array, some_of};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use blockpool_cluster::etcd::{Holding, HostEntry};
 use blockpool_cluster::links::HostClient;
 use blockpool_cluster::tls::Serial;
@@ -45,7 +45,8 @@ impl Operator {
     }
 
     pub async fn revoked_certificates(&self) -> Result<BTreeSet<Serial>> {
-        Ok(self.etcd.revoked().await?)
+        let kept = or_etcd_alone(on_array(self.notices.revocations()).await, "revocations");
+        Ok(self.etcd.revoked().await?.into_iter().chain(kept).chain(self.credentials.gate.revoked()).collect())
     }
 
     /// Revokes all that this name has held so far.
@@ -62,8 +63,14 @@ impl Operator {
     pub async fn revoke_unused(&self, serials: &[Serial]) -> Result<()> {
         let (holdings, hosts) = (self.holdings().await?, self.etcd.hosts().await?);
         for serial in serials {
-            if let Some(host) = host_with(serial, &holdings, &hosts) {
-                bail!("that would cut the host {host} off; evacuate it, and run `blockpool forget {host}`");
+            for HostEntry { name, address, .. } in hosts_with(serial, &holdings, &hosts) {
+                // An earlier machine may have had this name. A host that is silent may use any of the name's certificates.
+                let in_use = self.credentials.certificate_at(address).await;
+                ensure!(
+                    in_use.is_some_and(|in_use| in_use != *serial && held_by(&holdings, name).contains(&in_use)),
+                    "that would cut the host {name} off; evacuate it, and run `blockpool forget {name}`, or give an \
+                     earlier machine's certificate with --certificate while {name} runs"
+                );
             }
             ensure!(*serial != self.credentials.serial()?, "this command uses that certificate; run it on a host");
         }
@@ -86,7 +93,7 @@ impl Operator {
         serials.retain(|serial| {
             let say =
                 |other: &&str| notice(&format!("the certificate {serial} is NOT revoked, since {other} uses it too"));
-            host_with(serial, holdings, &hosts).inspect(say).is_none()
+            hosts_with(serial, holdings, &hosts).next().map(|host| host.name.as_str()).inspect(say).is_none()
         });
         self.revoke_certificates(&serials).await
     }
@@ -123,14 +130,16 @@ impl Operator {
 
     /// An array that is down must not keep a stolen key valid. It knows more than etcd only after a recovery.
     pub(super) async fn holdings(&self) -> Result<BTreeSet<Holding>> {
-        let kept = on_array(self.notices.certificates()).await.unwrap_or_else(|error| {
-            eprintln!(
-                "blockpool: going by etcd's list of certificates alone, since the array's can't be read: {error}"
-            );
-            Vec::new()
-        });
+        let kept = or_etcd_alone(on_array(self.notices.certificates()).await, "certificates");
         Ok(self.etcd.certificates().await?.into_iter().chain(kept.iter().filter_map(|it| Holding::parse(it))).collect())
     }
+}
+
+fn or_etcd_alone<T>(on_array: Result<Vec<T>>, what: &str) -> Vec<T> {
+    on_array.unwrap_or_else(|error| {
+        eprintln!("blockpool: going by etcd's list of {what} alone, since the array's can't be read: {error}");
+        Vec::new()
+    })
 }
 
 pub fn check_holder(name: &str) -> Result<()> {
@@ -145,8 +154,12 @@ fn held_by(holdings: &BTreeSet<Holding>, name: &str) -> Vec<Serial> {
     holdings.iter().filter(|it| it.holder == name).map(|it| it.serial.clone()).collect()
 }
 
-/// A host that has this certificate, and is not forgotten.
-fn host_with<'a>(serial: &Serial, holdings: &BTreeSet<Holding>, hosts: &'a [HostEntry]) -> Option<&'a str> {
+/// The hosts whose names have held this certificate, and that are not forgotten.
+fn hosts_with<'a>(
+    serial: &Serial,
+    holdings: &BTreeSet<Holding>,
+    hosts: &'a [HostEntry],
+) -> impl Iterator<Item = &'a HostEntry> {
     let has_it = |host: &&HostEntry| holdings.contains(&Holding { holder: host.name.clone(), serial: serial.clone() });
-    hosts.iter().filter(|host| !host.retired).find(has_it).map(|host| host.name.as_str())
+    hosts.iter().filter(|host| !host.retired).filter(has_it)
 }
