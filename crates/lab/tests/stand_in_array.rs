@@ -237,5 +237,5 @@ async fn a_session_that_was_opened_while_the_marker_changed_is_never_used() {
         matches!(session, Ok(Ok(_))).then(Instant::now)
     };
     let (changed_at, opened_at) = tokio::join!(recover, open);
-    assert!(!opened_at.is_some_and(|opened_at| opened_at > changed_at));
+    assert!(opened_at.is_none_or(|opened_at| opened_at <= changed_at));
 }
