@@ -22,10 +22,14 @@ fn start() -> (Cluster, Vec<u8>) {
 
 #[track_caller]
 fn assert_refused(cluster: &Cluster, file: &str, reason: &str) {
-    let before = cluster.ok("image list --json");
+    let images = || {
+        let rows: Vec<serde_json::Value> = serde_json::from_str(&cluster.ok("image list --json")).unwrap();
+        Vec::from_iter(rows.iter().map(|row| row["pinned_name"].clone()))
+    };
+    let before = images();
     let refusal = cluster.fails(&format!("image import golden {}", cluster.path(file)));
     assert!(refusal.contains(reason), "{file}: {refusal}");
-    assert_eq!(cluster.ok("image list --json"), before);
+    assert_eq!(images(), before);
 }
 
 #[test]

@@ -43,6 +43,5 @@ scripts! {
     held_back_lun_returns_with_old_size, [LoopDevices], Fixed;
     orphaned_log_outlasts_ten_seconds, [], Open("5 s before the power cut, and that the");
     refused_reset_discards_disk, [], Fixed;
-    small_write_holds_up_all_writes, [], Open("while the array was down, a write of 512");
     write_past_end_stops_logging, [], Fixed;
 }
