@@ -32,6 +32,7 @@ scripts! {
     adoption_takes_snapshots_image, [], Fixed;
     array_crash_empties_released_volume, [Fuse], Fixed;
     array_crash_publishes_hollow_image, [Fuse], Fixed;
+    slow_array_keeps_new_host_out, [Fuse], Fixed;
     partial_write_holds_up_later_writes, [Fuse], Open("a write of a whole block has waited for 20");
     reset_leaves_half_a_sector, [], Fixed;
     rotten_image_blocks_every_restore, [], Fixed;
@@ -41,6 +42,7 @@ scripts! {
     adopted_layered_disk_never_regains_manifest, [], Open("the drain succeeded without writing the");
     arriving_file_is_adopted_short, [], Fixed;
     held_back_lun_returns_with_old_size, [LoopDevices], Fixed;
+    #[ignore = "depends on the clock, so CI has it in virtual time: see known_limits.rs"]
     orphaned_log_outlasts_ten_seconds, [], Open("5 s before the power cut, and that the");
     refused_reset_discards_disk, [], Fixed;
     write_past_end_stops_logging, [], Fixed;
