@@ -99,7 +99,7 @@ async fn open(shared: &Shared, Session { live, opening }: &Session, delay: Durat
 
 pub(crate) async fn fence(disk: &Disk, session: SessionId) -> Result<(), Trouble> {
     disk.give_up_session(session);
-    disk.change(|state| state.troubles.fencing = Some(session));
+    disk.change(|state| state.troubles.fencing = state.head().map(|head| (session, head.epoch)));
     let answer = disk.io.array(ArrayOp::Fence { session }).await;
     let home = disk.state().last_view.as_ref().and_then(|view| Some(view.description().home.as_ref()?.volume.id));
     match answer {

@@ -3,6 +3,7 @@
 use crate::interface::command::Trouble;
 use crate::interface::head::Head;
 use blockpool_block::{SessionId, Time};
+use blockpool_store::Epoch;
 use std::rc::{Rc, Weak};
 
 #[derive(Default)]
@@ -16,8 +17,9 @@ pub(crate) struct Troubles {
     /// Only the owner sets these two, and it tries again.
     pub logging: Option<Trouble>,
     pub job: Option<Trouble>,
-    /// The session that this host has tried to fence, with no success so far.
-    pub fencing: Option<SessionId>,
+    /// The session that this host has tried to fence, with no success so far, and in which epoch. A later epoch
+    /// may be another host's, and nothing here would try again.
+    pub fencing: Option<(SessionId, Epoch)>,
     shown: Vec<Weak<Trouble>>,
     /// This is never cleared, and holds nothing up.
     pub read_failed_at: Option<Time>,
@@ -45,7 +47,8 @@ impl Troubles {
     }
 
     pub fn unfenced(&self, head: Option<&Head>) -> Option<SessionId> {
-        self.fencing.filter(|session| head.is_some_and(|head| head.home_writer == Some(*session)))
+        let ((session, epoch), head) = self.fencing.zip(head)?;
+        (head.home_writer == Some(session) && head.epoch == epoch).then_some(session)
     }
 
     pub fn of_upkeep(&self, head: Option<&Head>) -> Option<Trouble> {
