@@ -272,8 +272,16 @@ async fn wait_for_array(etcd: &Etcd, array: &Array, host: &HostConfig) -> anyhow
     loop {
         let latest_visit = until_etcd_answers(async || etcd.latest_visit().await).await?;
         array.expect_visit(latest_visit);
-        let silence = ArrayFailure::Unreachable(format!("no answer in {PROBE_TIMEOUT:?}"));
-        match timeout(PROBE_TIMEOUT, array.probe()).await.unwrap_or(Err(silence)) {
+        // A slow array would never finish a probe that is begun again.
+        let mut probe = std::pin::pin!(array.probe());
+        let answer = loop {
+            match timeout(PROBE_TIMEOUT, &mut probe).await {
+                Ok(answer) => break answer,
+                Err(_) if has_joined_before().await? => return Ok(latest_visit),
+                Err(_) => tracing::warn!("waiting to start: can't reach the array: no answer in {PROBE_TIMEOUT:?}"),
+            }
+        };
+        match answer {
             Ok(()) => return Ok(latest_visit),
             Err(ArrayFailure::Unreachable(_)) if has_joined_before().await? => return Ok(latest_visit),
             Err(error) => tracing::warn!("waiting to start: {error}"),
