@@ -61,9 +61,9 @@ fn adopting_an_image_reads_its_content_once_and_none_of_its_holes() {
     let written = array_bytes(&cluster, "write");
     cluster.ok("image adopt golden");
     // Besides the content: its first block, to see that it is raw, the two slots of its boot trace, its index's header,
-    // its last block, to see that no label hides behind zeros, and the two places of a label. Then its last block again, to
-    // see that it is no VHD, and the nine blocks of its index, which are read back.
-    assert_eq!(array_bytes(&cluster, "read"), 2 * MIB + (5 + 1 + 9) * BLOCK + 2000);
+    // its last block, to see that no label hides behind zeros, and the two places of a label. The index's nine blocks are
+    // read back.
+    assert_eq!(array_bytes(&cluster, "read"), 2 * MIB + (5 + 9) * BLOCK + 2000);
     assert_eq!(row(&cluster, "golden")["indexed"], true);
     // The header, and for each stretch two pieces and two blocks above them. The name is remembered with a fingerprint.
     assert_eq!(array_bytes(&cluster, "write") - written, 9 * BLOCK + 32 + "golden".len());

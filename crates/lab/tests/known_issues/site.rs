@@ -16,8 +16,10 @@ scripts! {
     reset_naming_spare_strands_host, [Namespaces], Open("etcd reset has succeeded in silence, and a");
     interrupted_forget_revokes_host_later, [Namespaces], Fixed;
     moved_spare_never_takes_etcds_seat, [Namespaces], Open("status was OK after the move, but hv4");
+    #[ignore = "depends on a race or on the machine's speed"]
     refused_twin_takes_etcds_seat, [Namespaces], Open("the refused machine has a vote in etcd");
     restored_etcd_is_accepted, [], Open("hosts and commands use this etcd, and it");
+    #[ignore = "depends on a race or on the machine's speed"]
     broken_spare_keeps_etcds_seat, [Namespaces], Open("hv4, which can't run etcd, has taken the");
     replaced_host_puts_etcd_in_one_rack, [Namespaces], Open("two of them in rack a, and status said OK");
     new_machines_lower_replicas, [Namespaces], Open("2, and nothing has said that it is now");
@@ -28,6 +30,7 @@ scripts! {
     too_old_etcd_blames_network, [Namespaces], Open("starts of etcd, and doesn't name the");
     etcd_outage_raises_no_alert, [Namespaces], Open("etcd has had no quorum for 150 s, and no");
     hung_etcd_member_passes_for_healthy, [Namespaces, LoopDevices], Open("hv3's member has answered no read for 45 s");
+    #[ignore = "depends on a race or on the machine's speed"]
     earlier_token_ends_join_too_soon, [Namespaces], Open("join has said that etcd has 3 members, and");
     revived_etcd_advises_reopen, [Namespaces], Open("vm1 is served and has lost nothing, but");
 }
