@@ -31,15 +31,21 @@ check: build
 	@scripts/install-tools test
 	BLOCKPOOL_BIN=$(TARGET)/release check/run --seed $(SEED)
 
+# $(call build-earlier,NAME,COMMIT,PACKAGES) puts an earlier release's programs into $(TARGET)/NAME/target/release.
+define build-earlier
+mkdir -p $(TARGET)/$(1) && git archive $(2) | tar -x -C $(TARGET)/$(1)
+cd $(TARGET)/$(1) && cargo build --release --target-dir target $(3)
+endef
+
 # Migrations, saves and restores under real libvirt and QEMU: see docs/libvirt.md. Needs root.
 check-libvirt: build guest
+	$(call build-earlier,preview,f518cb3a,-p blockpool -p blockpool-lab)
 	BLOCKPOOL_BIN=$(TARGET)/release check/libvirt/run
-	$(SCRIPTS_OUTSIDE_CI) 'binary(known_issues) & test(/^libvirt::/)'
+	export BLOCKPOOL_PREVIEW=$(TARGET)/preview/target/release && $(SCRIPTS_OUTSIDE_CI) 'binary(known_issues) & test(/^libvirt::/)'
 
 # The other scripts of known bugs that CI leaves out. Some upgrade a site of 0.2.0. Needs root.
 check-more: guest
-	mkdir -p $(TARGET)/0.2.0 && git archive d766f73 | tar -x -C $(TARGET)/0.2.0
-	cd $(TARGET)/0.2.0 && cargo build --release --target-dir target -p blockpool
+	$(call build-earlier,0.2.0,d766f73,-p blockpool)
 	export BLOCKPOOL_OLD=$(TARGET)/0.2.0/target/release && $(SCRIPTS_OUTSIDE_CI) 'binary(known_issues) - test(/^libvirt::/)'
 
 # Plays the lab's loads in virtual time, and fails if a figure is far from the one in docs/scoreboard.md.

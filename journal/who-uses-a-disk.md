@@ -36,5 +36,5 @@ A reopen still refuses only for a *connected* client. After a crash of all daemo
 - One small file for each client of a disk, and one thread. The time that this adds to a handshake is not measured.
 - A dead host's desktops can be reset by `--force` only after `fence --powered-off`. A reopen or a delete that passes a forgotten holder takes 12 s longer, unless that is reported off.
 - Nothing locks a plain disk's volume between a daemon's end and the next one's start.
-- A daemon of an earlier version leaves no notes. After that upgrade each of the host's tokens is *unknown* until its client has come back.
+- A daemon of an earlier version leaves no notes. After that upgrade each of the host's tokens is *unknown* until its client has come back. libvirt's hook then refuses a start too, if the token has a name.
 - A second start of a running VM still takes its disks, and resets those with auto-reset, if its host is silent just then.

@@ -23,6 +23,9 @@ pub(super) enum InUse {
     No,
     /// Why, and what the operator can do about it.
     Unknown(String),
+    /// The same, but its host is up and the token has a name, so it is a VM's. Such a VM has run through an upgrade from
+    /// a version that noted no processes, or runs in another container.
+    UnseenVm(String),
     Yes(User),
 }
 
@@ -39,9 +42,12 @@ pub(super) enum User {
 }
 
 impl Operator {
-    /// For a manager that judges all of a VM's disks before it changes any.
+    /// For a manager that judges all of a VM's disks before it changes any, and that ends a VM's tokens with the VM.
     pub async fn ensure_can_start(&self, disk: &str) -> Result<()> {
-        self.ensure_not_running(disk, &self.head(&self.disk(disk).await?).await?).await
+        match self.in_use(disk, &self.head_of(disk).await?, ANSWER_TO_START_WITHIN).await? {
+            InUse::Unknown(_) => Ok(()),
+            answer => answer.ensure_no(disk),
+        }
     }
 
     /// For a hot-plug: a process on that host that has had an earlier token as `DISK@NAME` may have the present one.
@@ -72,18 +78,14 @@ impl Operator {
     /// since the start ends all earlier tokens (A2).
     pub(super) async fn ensure_not_running(&self, disk: &str, head: &Head) -> Result<()> {
         match self.in_use(disk, head, ANSWER_TO_START_WITHIN).await? {
-            InUse::Yes(user) => bail!("disk {disk} is in use on {user}; stop its VM first"),
-            InUse::No | InUse::Unknown(_) => Ok(()),
+            InUse::Unknown(_) | InUse::UnseenVm(_) => Ok(()),
+            answer => answer.ensure_no(disk),
         }
     }
 
     /// For a command that discards the disk's content.
     pub(super) async fn ensure_known_unused(&self, disk: &str, head: &Head) -> Result<()> {
-        match self.in_use(disk, head, ANSWER_TO_DISCARD_WITHIN).await? {
-            InUse::Yes(user) => bail!("disk {disk} is in use on {user}; stop its VM first"),
-            InUse::Unknown(why) => bail!("disk {disk} may be in use, since {why}"),
-            InUse::No => Ok(()),
-        }
+        self.in_use(disk, head, ANSWER_TO_DISCARD_WITHIN).await?.ensure_no(disk)
     }
 
     pub(super) async fn in_use(&self, disk: &str, head: &Head, limit: Duration) -> Result<InUse> {
@@ -116,7 +118,8 @@ impl Operator {
             Some(TokenUser::Connected) => InUse::Yes(User::Connected { host }),
             Some(TokenUser::Idle { pid }) => InUse::Yes(User::Idle { host, pid }),
             Some(TokenUser::Unseen) => {
-                InUse::Unknown(format!("{host} has lost a client whose process it can't see; {detach}"))
+                let answer = if attachment.name.is_some() { InUse::UnseenVm } else { InUse::Unknown };
+                answer(format!("{host} has lost a client whose process it can't see; {detach}"))
             }
             None if powered_off || retired => InUse::No,
             None => InUse::Unknown(format!(
@@ -124,6 +127,16 @@ impl Operator {
                  --powered-off`, or {detach}"
             )),
         })
+    }
+}
+
+impl InUse {
+    fn ensure_no(self, disk: &str) -> Result<()> {
+        match self {
+            InUse::Yes(user) => bail!("disk {disk} is in use on {user}; stop its VM first"),
+            InUse::Unknown(why) | InUse::UnseenVm(why) => bail!("disk {disk} may be in use, since {why}"),
+            InUse::No => Ok(()),
+        }
     }
 }
 

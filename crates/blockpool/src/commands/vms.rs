@@ -3,7 +3,7 @@
 use super::Operator;
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::{AttachmentChange, Standing, Token};
-use blockpool_cluster::etcd::Named;
+use blockpool_cluster::etcd::{Named, Versions};
 use blockpool_disk::{Command, CommandError, Head, MarkChange, VmMarks};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -73,20 +73,47 @@ impl Operator {
     pub(crate) async fn take_on_for_vm(&self, disk: &str, host: &str, name: &str) -> Result<Option<Token>> {
         let export = (self.id_of_host(host).await?, name.parse().ok());
         let current = self.attachments_of(disk).await?.current.filter(|it| (it.host, it.name) == export);
-        if current.is_some() {
+        if let Some(current) = current {
             let marks = MarkChange { used: Some(true), saved: Some(false), overlaid: None };
-            // The disk never had this token, so only the marks change (A6).
-            let nothing = AttachmentChange::Detach(Token(rand::random()));
-            let plan =
-                |head: &Head| Ok((nothing, if head.attachments.current == current { marks } else { MarkChange::NONE }));
-            self.change_by_head(disk, plan).await?;
+            self.mark(disk, current.token, marks).await?;
         }
         Ok(current.map(|current| current.token))
     }
 
-    /// A number that changes whenever one of these names gets another writer, or other content in one step. 0 for none.
-    pub(crate) async fn version_of(&self, names: &BTreeSet<&str>) -> Result<u64> {
-        let mut version = 0;
+    /// Does nothing unless the token is the current one.
+    pub(crate) async fn mark(&self, disk: &str, token: Token, marks: MarkChange) -> Result<()> {
+        // The disk never had this token, so only the marks change (A6).
+        let nothing = AttachmentChange::Detach(Token(rand::random()));
+        self.change_by_head(disk, |head| {
+            Ok((nothing, if head.attachments.standing(token) == Standing::Current { marks } else { MarkChange::NONE }))
+        })
+        .await
+    }
+
+    /// One version of all that a VM reads by these plain names. Its parts are noted with each of the VM's own disks.
+    pub(crate) async fn version_for_save(&self, own: &[&str], names: &BTreeSet<&str>) -> Result<u64> {
+        let versions = self.versions_of(names).await?;
+        for disk in own {
+            if let Ok(record) = self.disk(disk).await {
+                // A full etcd must not keep the restore from noticing a change.
+                _ = self.etcd.note_versions_at_save(record.id, &versions).await;
+            }
+        }
+        Ok(sum(versions))
+    }
+
+    /// What that was at the save of this disk, if none of these names has changed since: either they are all that the VM
+    /// had, or it is restored without the others.
+    pub(crate) async fn versions_for_restore(&self, disk: &str, names: &BTreeSet<&str>) -> Result<[u64; 2]> {
+        let kept = sum(self.versions_of(names).await?);
+        let mut dropped = self.etcd.versions_at_save(self.disk(disk).await?.id).await?;
+        dropped.retain(|name, _| !names.contains(&**name));
+        Ok([kept, kept ^ sum(dropped)])
+    }
+
+    /// Each changes whenever its name gets another writer, or other content in one step.
+    async fn versions_of(&self, names: &BTreeSet<&str>) -> Result<Versions> {
+        let mut versions = Versions::new();
         for name in names {
             let facts = match self.find_name(name).await?.map(|name| name.named) {
                 Some(Named::Disk(record)) => {
@@ -97,9 +124,9 @@ impl Operator {
                 _ => [0; 3],
             };
             let hash = blake3::hash(facts.map(u64::to_le_bytes).as_flattened());
-            version ^= u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]);
+            versions.insert(name.to_string(), u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]));
         }
-        Ok(version)
+        Ok(versions)
     }
 
     async fn change_by_head(
@@ -121,4 +148,8 @@ impl Operator {
             }
         }
     }
+}
+
+fn sum(versions: Versions) -> u64 {
+    versions.into_values().fold(0, |sum, version| sum ^ version)
 }

@@ -1,6 +1,6 @@
 //! Whether a VM may have a disk. Nothing here changes a disk.
 
-use super::domain::{Domain, Layer};
+use super::domain::{Domain, Layer, Uuid};
 use super::stamp::Stamp;
 use super::wanted::Wanted;
 use crate::commands::{AttachMode, Operator};
@@ -41,8 +41,9 @@ pub async fn for_restore(
     })?;
     let Attachments { current, last_writer, .. } = head.attachments;
     let shared = site.shared_by(domain);
-    let with_shared = Token(memory_token.0 ^ operator.version_of(&shared).await?);
-    let names = [with_shared, memory_token, site.ledger.stand_in(&domain.uuid, disk, memory_token)?];
+    let [with_all, with_fewer] =
+        operator.versions_for_restore(disk, &shared).await?.map(|it| Token(memory_token.0 ^ it));
+    let names = [with_all, with_fewer, memory_token, site.ledger.stand_in(&domain.uuid, disk, memory_token)?];
     // A current token that is not the last writer is that of a restore whose guest has not run.
     if let Some(after) = last_writer.filter(|last| names.contains(last))
         && current.is_none_or(|current| current.token != after)
@@ -59,16 +60,24 @@ pub async fn for_restore(
     bail!("disk {disk}{others} has been in use since this memory was saved, and resuming could corrupt it; {BOOT}")
 }
 
-pub async fn for_migration(operator: &Operator, wanted: &Wanted, head: &Head, source: &Stamp) -> Result<AttachMode> {
+pub async fn for_migration(
+    operator: &Operator,
+    vm: &Uuid,
+    wanted: &Wanted,
+    head: &Head,
+    source: &Stamp,
+) -> Result<AttachMode> {
     let Wanted { disk, layer, .. } = wanted;
     ensure!(!source.cannot_migrate, OLD_LIBVIRT);
     let Some(source) = source.token(disk) else {
-        // Nobody has ever had it, so the migration copies the storage to it.
+        // The migration copies the storage to it.
+        let is_new = !head.marks.used && head.content_since <= 1;
+        let has_failed_copy = head.attachments.last_writer == Some(vm.failed_copy());
         ensure!(
-            head.attachments_since == 1,
+            head.attachments.is_empty() && (is_new || has_failed_copy),
             "the XML of the VM that migrates names no token of disk {disk}, so it may have lost that disk; make the file \
              for --xml from `virsh dumpxml --migratable`, without --inactive. If the VM has only just got the disk, \
-             repeat this"
+             repeat this. If its storage is to be copied there, give it a new disk"
         );
         return Ok(AttachMode::Start);
     };

@@ -41,7 +41,7 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
                 admission::for_restore(site, &operator, domain, disk, &head, from).await?
             }
             Some(Announcement { way: Way::Migration, from }) => {
-                return Ok((admission::for_migration(&operator, wanted, &head, from).await?, head));
+                return Ok((admission::for_migration(&operator, vm, wanted, &head, from).await?, head));
             }
         };
         operator.ensure_can_start(disk).await.map(|()| (mode, head))
@@ -70,7 +70,7 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
     };
     let attached: Result<()> = join_all(wanted.iter().zip(verdicts).map(attach)).await.into_iter().collect();
     let is_incoming = announcement.is_some_and(|it| it.way == Way::Migration);
-    let prepared = attached.and_then(|()| watch::start(site, vm, is_incoming));
+    let prepared = attached.and_then(|()| watch::start(site, vm, files.root(), is_incoming));
     if prepared.is_err()
         && let Err(error) = departure::release(site, domain, "failed").await
     {

@@ -2,7 +2,7 @@
 
 use super::domain::{Domain, Layer, Uuid};
 use super::notes::Stage;
-use super::stamp::Stamp;
+use super::stamp::{Stamp, Way};
 use crate::commands::Parting;
 use crate::manager::background::log;
 use crate::manager::ending::end_each;
@@ -35,7 +35,8 @@ async fn version_of_shared(site: &Site, domain: &Domain) -> u64 {
     if shared.is_empty() {
         return 0;
     }
-    let version = timeout(ASK_ETCD_FOR, async { site.operator().await?.version_of(&shared).await }).await;
+    let own = Vec::from_iter(site.named_sources(domain).map(|source| &*source.disk));
+    let version = timeout(ASK_ETCD_FOR, async { site.operator().await?.version_for_save(&own, &shared).await }).await;
     version.unwrap_or_else(|elapsed| Err(elapsed.into())).unwrap_or_else(|error| {
         log(&format!("a restore of VM {} won't notice a change of its read-only disks: {error:#}", domain.uuid));
         0
@@ -60,6 +61,7 @@ async fn end_run(
     step: impl Fn(&Held) -> Step,
 ) -> Result<()> {
     site.ledger.set_watcher(vm, None)?;
+    site.ledger.set_uncopied(vm, None)?;
     let unstarted = site.ledger.unstarted(vm)?;
     let undo = |held: &Held| unstarted.partings.get(&held.token).filter(|_| has_never_run(unstarted.stage)).copied();
     let steps =
@@ -75,7 +77,12 @@ fn step_for(site: &Site, domain: &Domain, held @ Held { disk, token }: &Held, re
     let ended = Parting { marks, ..Parting::default() };
     let memory = domain.stamp.memory(disk).filter(|_| source.is_some() && domain.stamp.token(disk) == Some(*token));
     let memory = memory.map(|memory| Token(memory.0 ^ shared));
+    let is_being_copied_to =
+        domain.announcement.as_ref().is_some_and(|it| it.way == Way::Migration && it.from.token(disk).is_none());
     Step::Part(match reason {
+        "failed" | "destroyed" if is_being_copied_to => {
+            Parting { last_writer: Some(domain.uuid.failed_copy()), ..ended }
+        }
         // Only this says that the source has not run since it sent its memory (A6). The destination has no token of a disk
         // that was unplugged, so an incoming one is a stray copy's.
         "migrated" if source.is_some() => return Step::Handover,

@@ -17,6 +17,7 @@ pub struct Uuid(String);
 
 pub struct Domain {
     pub uuid: Uuid,
+    pub name: String,
     pub sources: Vec<Source>,
     /// libvirt then takes a shutdown for a reboot, and calls no hook.
     pub restarts_on_poweroff: bool,
@@ -80,7 +81,8 @@ impl Domain {
         let (stamp, announcement) = element.map(Stamp::parse).transpose()?.unwrap_or_default();
         let on_poweroff = child(root, "on_poweroff").and_then(|it| it.text());
         let restarts_on_poweroff = on_poweroff.is_some_and(|action| action.contains("restart"));
-        Ok(Domain { uuid, sources, restarts_on_poweroff, stamp, announcement, around_stamp })
+        let name = child(root, "name").and_then(|it| it.text()).unwrap_or_default().into();
+        Ok(Domain { uuid, name, sources, restarts_on_poweroff, stamp, announcement, around_stamp })
     }
 
     pub fn xml_with_stamp(&self, element: &str) -> String {
@@ -160,6 +162,11 @@ impl Uuid {
     /// The last writer of this VM's disks after libvirt has ended it for a snapshot.
     pub fn ended_for_snapshot(&self) -> Token {
         Token(u64::from_le_bytes(blake3::hash(self.as_bytes()).as_bytes().as_chunks().0[0]))
+    }
+
+    /// The last writer of a disk to which a migration of this VM was copying its storage when it failed.
+    pub fn failed_copy(&self) -> Token {
+        Token(self.ended_for_snapshot().0.wrapping_add(1))
     }
 }
 

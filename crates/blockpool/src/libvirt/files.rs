@@ -4,10 +4,13 @@ use crate::manager::ledger::unless_missing;
 use anyhow::Result;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 /// Those of one VM.
 pub struct Files {
+    root: PathBuf,
     definition: PathBuf,
+    status: PathBuf,
     pid: PathBuf,
 }
 
@@ -15,8 +18,19 @@ impl Files {
     pub fn of(root: &Path, name: &str) -> Files {
         Files {
             definition: root.join(format!("etc/libvirt/qemu/{name}.xml")),
+            root: root.into(),
+            status: root.join(format!("run/libvirt/qemu/{name}.xml")),
             pid: root.join(format!("run/libvirt/qemu/{name}.pid")),
         }
+    }
+
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    /// When libvirt last stored the running VM's XML.
+    pub fn last_change(&self) -> Option<SystemTime> {
+        self.status.metadata().and_then(|it| it.modified()).ok()
     }
 
     /// Whether the VM's definition has the stamp with this serial number.

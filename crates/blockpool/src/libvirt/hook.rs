@@ -89,7 +89,7 @@ async fn answer(config: &Path, files: &Files, call: Call<'_>, xml: &str) -> Resu
         Call::Prepare => arrival::prepare(&site, &domain, &wanted?, files).await?,
         Call::Started => arrival::started(&site, &domain, &wanted?, files).await?,
         Call::Reconnect => {
-            watch::start(&site, &domain.uuid, true)?;
+            watch::start(&site, &domain.uuid, files.root(), true)?;
             resume_retries(&site)?;
         }
     }

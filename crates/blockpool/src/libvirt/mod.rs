@@ -93,7 +93,13 @@ pub enum Command {
         number: u64,
         #[arg(long)]
         incoming: bool,
+        /// Where run/libvirt is
+        #[arg(long, default_value = "/")]
+        root: PathBuf,
     },
+    /// Begin to watch the running VMs that a release before 0.3.0 has started
+    #[command(hide = true)]
+    WatchOlder,
     /// Repeat the handovers and detaches that have failed, until they succeed
     #[command(hide = true)]
     Retry,
@@ -114,7 +120,10 @@ impl Command {
             }
             Command::Plug { vm, disk, persistent } => plug::plug(config, &vm, &disk, persistent).await?,
             Command::Resize { vm, disk, size } => resize::resize(config, &vm, &disk, size).await?,
-            Command::Watch { vm, number, incoming } => logged(watch::watch(config, &vm, number, incoming).await)?,
+            Command::Watch { vm, number, incoming, root } => {
+                logged(watch::watch(config, &vm, &root, number, incoming).await)?
+            }
+            Command::WatchOlder => watch::start_for_older_vms(&Site::load(config, Manager::Libvirt)?)?,
             Command::Retry => logged(ending::retry(config, Manager::Libvirt).await)?,
         }
         Ok(None)

@@ -5,11 +5,12 @@
 //! | `announced/SERIAL` | That this host has made the announcement, and no `prepare` has used its tokens |
 //! | `unstarted/UUID` | How to give the disks back, from before their attach until the guest runs |
 //! | `watcher/UUID` | The number of the one process that is to watch the VM |
+//! | `uncopied/UUID` | The serial number of a stamp that no copy of the memory had when libvirt ceased to tell events |
 //! | `stand-ins/UUID` | The tokens of restores that failed under a release before 0.3.0 |
 
 use super::domain::Uuid;
 use crate::commands::Parting;
-use crate::manager::ledger::{Ledger, get, put, remove};
+use crate::manager::ledger::{Ledger, get, put, remove, unless_missing};
 use anyhow::Result;
 use blockpool_block::Token;
 use serde::{Deserialize, Serialize};
@@ -69,6 +70,21 @@ impl Ledger {
     pub fn set_watcher(&self, vm: &Uuid, number: Option<u64>) -> Result<()> {
         let path = self.path("watcher", vm);
         number.map_or_else(|| remove(&path), |number| put(&path, &number))
+    }
+
+    pub fn uncopied(&self, vm: &Uuid) -> Result<Option<u64>> {
+        get(&self.path("uncopied", vm))
+    }
+
+    pub fn set_uncopied(&self, vm: &Uuid, serial: Option<u64>) -> Result<()> {
+        let path = self.path("uncopied", vm);
+        serial.map_or_else(|| remove(&path), |serial| put(&path, &serial))
+    }
+
+    pub fn vms_with_tokens(&self) -> Result<Vec<Uuid>> {
+        let folder = self.path("running", "");
+        let entries = unless_missing(&folder, std::fs::read_dir(&folder))?.into_iter().flatten();
+        entries.map(|entry| entry?.file_name().to_string_lossy().parse()).collect()
     }
 
     /// The last writer that stands for this saved memory.

@@ -57,7 +57,10 @@ pub async fn plug(config: &Path, vm: &str, request: &DiskXml, is_persistent: boo
         end_each(&site, &uuid, steps.collect()).await?;
         return Err(error);
     }
-    watch::start(&site, &uuid, false).and_then(|()| watch::restamp(&site, &uuid)).with_context(|| {
-        format!("{vm} has disk {disk}, but if it is saved before its next start, it can't be restored")
-    })
+    watch::start(&site, &uuid, Path::new("/"), false)
+        .and_then(|()| watch::restamp(&site, &uuid))
+        .map(drop)
+        .with_context(|| {
+            format!("{vm} has disk {disk}, but if it is saved before its next start, it can't be restored")
+        })
 }

@@ -46,6 +46,13 @@ pub fn is_paused_by_user(vm: &Uuid) -> Result<bool, VirshError> {
     Ok(state(vm)? == "paused (user)")
 }
 
+/// Whether a job such as a snapshot is under way, or has ended since libvirt's start.
+pub fn has_had_job(vm: &Uuid) -> Result<bool, VirshError> {
+    let is_none = |text: String| text.lines().next().is_some_and(|kind| kind.trim_end().ends_with("None"));
+    Ok(!is_none(run(&["domjobinfo", "--domain", vm], "")?)
+        || !is_none(run(&["domjobinfo", "--completed", "--keep-completed", "--domain", vm], "")?))
+}
+
 /// Unlike the UUID, it names only this run of the VM.
 pub fn id_of_run(vm: &Uuid) -> Result<String, VirshError> {
     run(&["domid", "--domain", vm], "")
@@ -121,7 +128,9 @@ impl Events {
                 // Not "Suspended Migrated": a call would then hold one of the threads that libvirt needs to end the VM.
                 Some("lifecycle") if line.ends_with("Suspended Paused") => return Ok(Event::Paused),
                 Some("job-completed") => return Ok(Event::MemoryMayBeCopied),
-                Some("metadata-change" | "device-added" | "block-job-2") => return Ok(Event::XmlMayHaveChanged),
+                Some("metadata-change" | "device-added" | "device-removed" | "block-job-2") => {
+                    return Ok(Event::XmlMayHaveChanged);
+                }
                 _ => {}
             }
         }

@@ -1,16 +1,20 @@
 //! The process that stays with a VM while it is on this host, and keeps its stamp true.
 
 use super::admission::{bitmap_refusal, has_bitmaps};
-use super::domain::{Domain, Uuid};
+use super::domain::{Domain, Layer, Uuid};
+use super::files::Files;
 use super::stamp::Stamp;
 use super::virsh::{self, Event, Events, VirshError};
 use super::wanted::Wanted;
 use crate::commands::{Handover, Operator};
 use crate::manager::background::{log, spawn};
-use crate::manager::ending::end_all;
+use crate::manager::ending::{end, end_all};
 use crate::manager::ledger::{Held, Step};
 use crate::manager::site::{Manager, Site};
 use anyhow::{Result, bail};
+use blockpool_block::Token;
+use blockpool_disk::MarkChange;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -24,16 +28,35 @@ const BLOCKED_AFTER_POLLS: u32 = 20;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// The VM's earlier watcher ends.
-pub fn start(site: &Site, vm: &Uuid, may_be_incoming: bool) -> Result<()> {
+pub fn start(site: &Site, vm: &Uuid, root: &Path, may_be_incoming: bool) -> Result<()> {
     let number: u64 = rand::random();
     site.ledger.set_watcher(vm, Some(number))?;
     let incoming = may_be_incoming.then(|| "--incoming".into());
-    spawn(site, "watch", incoming.into_iter().chain([vm.to_string(), number.to_string()]))
+    spawn(
+        site,
+        "watch",
+        incoming.into_iter().chain([format!("--root={}", root.display()), vm.to_string(), number.to_string()]),
+    )
 }
 
-pub async fn watch(config: &Path, vm: &Uuid, number: u64, may_be_incoming: bool) -> Result<()> {
+/// Their watchers ended after the first stamp, which has no serial number. A libvirt that is down needs none of this,
+/// since it calls the hook for each VM when it starts.
+pub fn start_for_older_vms(site: &Site) -> Result<()> {
+    for vm in site.ledger.vms_with_tokens()? {
+        if virsh::is_running(&vm).unwrap_or(false) && !live_domain(&vm).is_ok_and(|it| it.stamp.serial.is_some()) {
+            start(site, &vm, Path::new("/"), true)?;
+        }
+    }
+    Ok(())
+}
+
+fn live_domain(vm: &Uuid) -> Result<Domain> {
+    Domain::parse(&virsh::live_xml(vm)?)
+}
+
+pub async fn watch(config: &Path, vm: &Uuid, root: &Path, number: u64, may_be_incoming: bool) -> Result<()> {
     let site = Site::load(config, Manager::Libvirt)?;
-    let watcher = Watcher { site: &site, vm, number };
+    let mut watcher = Watcher { site: &site, vm, root, number, left: BTreeSet::new(), overlaid: BTreeSet::new() };
     while watcher.is_wanted()? {
         let work = async {
             if may_be_incoming {
@@ -54,7 +77,12 @@ pub async fn watch(config: &Path, vm: &Uuid, number: u64, may_be_incoming: bool)
 struct Watcher<'a> {
     site: &'a Site,
     vm: &'a Uuid,
+    root: &'a Path,
     number: u64,
+    /// The tokens whose disks have been seen to leave the VM.
+    left: BTreeSet<Token>,
+    /// The tokens whose disks this process has marked so.
+    overlaid: BTreeSet<Token>,
 }
 
 impl Watcher<'_> {
@@ -107,48 +135,93 @@ impl Watcher<'_> {
     }
 
     /// libvirt makes a new stamp wait for a start or a copy of the memory that is under way, so it is ahead of the next.
-    async fn keep_stamp(&self) -> Result<()> {
-        let mut events = Events::of(self.vm)?;
-        let mut event = Some(Event::MemoryMayBeCopied);
+    /// Without a copy the stamp stays, so that XML which was dumped earlier still serves for `virsh save --xml`.
+    async fn keep_stamp(&mut self) -> Result<()> {
+        let (site, vm) = (self.site, self.vm);
+        let mut events = Events::of(vm)?;
+        let mut serial = self.catch_up(site.ledger.uncopied(vm)?)?;
+        let files = Files::of(self.root, &live_domain(vm)?.name);
         // virsh doesn't say when it has begun to listen.
-        let mut missed = Some(Event::MemoryMayBeCopied);
+        let (mut may_have_missed, mut has_news, mut followed) = (true, true, None);
         while self.is_wanted()? {
-            // Otherwise the stamp stays, so that XML which was dumped earlier still serves for `virsh save --xml`.
-            let is_being_copied = event == Some(Event::Paused) && !virsh::is_paused_by_user(self.vm)?;
-            if is_being_copied || event == Some(Event::MemoryMayBeCopied) {
-                restamp(self.site, self.vm)?;
+            // No event tells of a snapshot of the disks alone.
+            if let change = files.last_change()
+                && (has_news || change.is_some() && change != followed)
+            {
+                followed = change;
+                if self.follow_xml().await?.tokens != site.ledger.tokens(vm)? && self.is_wanted()? {
+                    serial = restamp(site, vm)?;
+                }
             }
-            if event.is_some() {
-                self.follow_xml().await?;
+            let event = timeout(RETRY_PAUSE, events.next()).await.ok();
+            has_news = event.is_some() || may_have_missed;
+            match event {
+                _ if !self.is_wanted()? => {}
+                None if may_have_missed => (serial, may_have_missed) = (self.catch_up(serial)?, false),
+                Some(Ok(Event::Paused)) if virsh::is_paused_by_user(vm)? => {}
+                Some(Ok(Event::Paused | Event::MemoryMayBeCopied)) => serial = restamp(site, vm)?,
+                Some(Ok(Event::XmlMayHaveChanged)) | None => {}
+                Some(Err(error)) => {
+                    site.ledger.set_uncopied(vm, if may_have_missed { self.catch_up(serial)? } else { serial })?;
+                    return Err(error.into());
+                }
             }
-            event = timeout(RETRY_PAUSE, events.next()).await.ok().transpose()?.or_else(|| missed.take());
         }
         Ok(())
     }
 
-    /// Takes on the disks that the VM has got with no hook, as by `virsh blockcopy`.
-    async fn follow_xml(&self) -> Result<()> {
-        let (Watcher { site, vm, .. }, domain) = (self, Domain::parse(&virsh::live_xml(self.vm)?)?);
-        let held = site.ledger.tokens(vm)?;
+    /// For a time without events, before which no copy of the memory had this serial number. Gives one that none has now.
+    fn catch_up(&self, uncopied: Option<u64>) -> Result<Option<u64>> {
+        let is_unchanged = uncopied.is_some() && live_domain(self.vm)?.stamp.serial == uncopied;
+        if !self.is_wanted()? {
+            return Ok(None);
+        }
+        // libvirt is back, and would forget its jobs in another restart.
+        self.site.ledger.set_uncopied(self.vm, None)?;
+        let stays = is_unchanged && !virsh::has_had_job(self.vm).unwrap_or(true);
+        if stays { Ok(uncopied) } else { restamp(self.site, self.vm) }
+    }
+
+    /// Takes on the disks and overlays that the VM has got with no hook, as by `virsh blockcopy`. Gives the VM's stamp.
+    async fn follow_xml(&mut self) -> Result<Stamp> {
+        let (site, vm, domain) = (self.site, self.vm, live_domain(self.vm)?);
+        let (held, wanted) = (site.ledger.tokens(vm)?, site.wanted_by(&domain)?);
         // The VM's end dismisses the watcher before it empties the ledger.
         if !self.is_wanted()? {
-            return Ok(());
+            return Ok(domain.stamp);
         }
-        for Wanted { disk, name, .. } in site.wanted_by(&domain)?.into_iter().filter(|it| !held.contains_key(&it.disk))
-        {
-            if let Some(token) = site.operator().await?.take_on_for_vm(&disk, &site.host, &name).await?
+        let gone = held.iter().filter(|(disk, _)| wanted.iter().all(|it| it.disk != **disk));
+        self.left.extend(gone.map(|(_, token)| token));
+        for Wanted { disk, name, layer } in wanted {
+            let mut own = held.get(&disk).copied();
+            // A new token of a disk that has stayed in the VM is another VM's.
+            if own.is_none_or(|own| self.left.contains(&own))
+                && let Some(token) = site.operator().await?.take_on_for_vm(&disk, &site.host, &name).await?
                 && self.is_wanted()?
             {
-                site.ledger.hold(vm, &Held { disk, token })?;
+                let earlier =
+                    own.replace(token).filter(|own| *own != token).map(|token| Held { disk: disk.clone(), token });
+                end(site, vm, Vec::from_iter(earlier), Step::Detach).await?;
+                site.ledger.hold(vm, &Held { disk: disk.clone(), token })?;
+                self.left.remove(&token);
+            }
+            if let Some(token) = own.filter(|own| layer == Layer::Backing && !self.overlaid.contains(own)) {
+                site.operator()
+                    .await?
+                    .mark(&disk, token, MarkChange { overlaid: Some(true), ..MarkChange::NONE })
+                    .await?;
+                self.overlaid.insert(token);
             }
         }
-        if domain.stamp.tokens != site.ledger.tokens(vm)? && self.is_wanted()? { restamp(site, vm) } else { Ok(()) }
+        Ok(domain.stamp)
     }
 }
 
-pub fn restamp(site: &Site, vm: &Uuid) -> Result<()> {
+/// Gives the new serial number.
+pub fn restamp(site: &Site, vm: &Uuid) -> Result<Option<u64>> {
     let stamp = Stamp { cannot_migrate: !virsh::gives_reasons(), ..Stamp::new(site.ledger.tokens(vm)?) };
-    Ok(virsh::set_stamp(vm, &stamp.to_xml()?)?)
+    virsh::set_stamp(vm, &stamp.to_xml()?)?;
+    Ok(stamp.serial)
 }
 
 /// QEMU stores a new bitmap only in the migration's last step, too late for `prepare` to see it. The guest stands still

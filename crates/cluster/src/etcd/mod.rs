@@ -16,6 +16,7 @@ mod pruning;
 mod quorum;
 mod rebuild;
 mod registry;
+mod saves;
 mod upgrade;
 mod witnesses;
 
@@ -28,4 +29,5 @@ pub use pruning::FormerName;
 pub use quorum::{Census, EtcdMember, Quorum, VOTERS, member_name};
 pub use rebuild::{Rebuild, Succession, Vacancy};
 pub use registry::{HostEntry, Whereabouts, host_id};
+pub use saves::Versions;
 pub use upgrade::OldEtcd;

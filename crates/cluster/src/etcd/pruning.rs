@@ -19,6 +19,7 @@ impl Etcd {
 
     pub async fn remove_witnesses(&self, disks: &[DiskId]) -> Result<(), EtcdError> {
         for disks in disks.chunks(GETS_PER_TXN) {
+            self.txn(vec![], disks.iter().map(|disk| delete(&keys::last_save(*disk))).collect(), vec![]).await?;
             self.txn(vec![], disks.iter().map(|disk| delete(&keys::witness(*disk))).collect(), vec![]).await?;
         }
         Ok(())

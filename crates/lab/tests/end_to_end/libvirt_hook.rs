@@ -25,16 +25,18 @@ const CHANGED: &str = "has been in use since this memory was saved";
 const VIRSH: &str = r#"#!/bin/sh
 cd "$(dirname "$0")" || exit
 for last; do :; done
+[ ! -e down ] || exit
 case $3 in
     --version) cat version ;;
     domuuid) cat uuid ;;
     domid) echo 7 ;;
     destroy) touch "destroyed-$last" ;;
     domstate) cat state ;;
+    domjobinfo) echo "Job type: $(cat job || echo None)   "; echo "$4" >>asked ;;
     metadata) echo "$last" | sed 's|<attachments|& xmlns="urn:blockpool:libvirt:1"|' >next.$$ && mv next.$$ metadata ;;
-    dumpxml) echo "<domain><uuid>$(cat uuid)</uuid><metadata>$(cat metadata)</metadata>"
+    dumpxml) echo "<domain><name>vm</name><uuid>$(cat uuid)</uuid><metadata>$(cat metadata)</metadata>"
         echo "<devices>$(cat devices device)</devices></domain>" ;;
-    event) exec tail -f events ;;
+    event) exec tail --follow=name events ;;
     attach-device) [ ! -e device ] || { echo 'error: the target is in use' >&2; exit 1; }; cat >device ;;
 esac
 "#;

@@ -82,17 +82,17 @@ scripts! {
     #[ignore = "needs real libvirt"]
     snapshot_revert_resets_its_own_disk, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    restore_without_cd_is_refused, [Namespaces, Qemu], Open("the restore is refused");
+    restore_without_cd_is_refused, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    save_with_earlier_xml_is_lost, [Namespaces, Qemu], Open("the restore is refused");
+    save_with_earlier_xml_is_lost, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    aborted_storage_migration_cannot_be_repeated, [Namespaces, Qemu], Open("the second try is refused");
+    aborted_storage_migration_cannot_be_repeated, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    rollout_after_power_cut_resets_overlays_base, [Namespaces, Qemu], Open("has replaced the disk under the overlay");
+    rollout_after_power_cut_resets_overlays_base, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    upgrade_forgets_idle_vms, [Namespaces, Qemu], Open("a second copy has taken the disk");
+    upgrade_forgets_idle_vms, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    upgraded_vm_has_no_watcher, [Namespaces, Qemu], Open("old memory is resumed");
+    upgraded_vm_has_no_watcher, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    second_blockcopy_loses_save, [Namespaces, Qemu], Open("the restore is refused");
+    second_blockcopy_loses_save, [Namespaces, Qemu], Fixed;
 }

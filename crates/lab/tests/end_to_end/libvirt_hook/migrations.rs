@@ -131,3 +131,40 @@ fn a_guest_writes_as_soon_as_it_runs_in_postcopy() {
     source.release("migrated");
     destination.assert_writes(2);
 }
+
+#[test]
+fn a_migration_that_copies_storage_to_a_new_disk_can_be_repeated_until_it_succeeds() {
+    let cluster = cluster();
+    let destination = Libvirt::new(&cluster, 1, &DISKS);
+    // A tool has formatted one.
+    cluster.write(2, DISKS[1], 0, &[1; 512]);
+    let migrate = |xml: &str| destination.calls(xml, &["migrate", "prepare", "started"]);
+    let xml = destination.xml("");
+    for reason in ["failed", "destroyed"] {
+        destination.release_with(&migrate(&xml).unwrap(), reason);
+    }
+    let other_vm = xml.replace(UUID, &UUID.replace('0', "1"));
+    assert_refused(migrate(&other_vm).map(drop), "names no token");
+    migrate(&xml).unwrap();
+    destination.finish_migration();
+    destination.assert_writes(2);
+    destination.release("failed");
+    assert_refused(migrate(&xml).map(drop), "names no token");
+}
+
+#[test]
+fn a_vm_that_is_copied_back_to_its_first_disk_is_saved_and_restored() {
+    let cluster = cluster();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.start();
+    for disk in [DISKS[1], DISKS[0]] {
+        cluster.ok(&format!("disk attach {disk} --host host-0 --as vm"));
+        (libvirt.disks, libvirt.devices) = Default::default();
+        libvirt.add_disk(disk, &[]);
+        libvirt.put("devices", &libvirt.devices);
+        libvirt.tell("block-job-2", "Block Copy for vda completed");
+        libvirt.metadata();
+    }
+    libvirt.launch(Some("restore"), &libvirt.save()).unwrap();
+    libvirt.assert_writes(1);
+}

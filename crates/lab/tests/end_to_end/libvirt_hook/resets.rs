@@ -131,3 +131,23 @@ fn a_vm_whose_shutdowns_would_go_unseen_gets_no_disk_with_auto_reset() {
     assert_refused(marked, "on_poweroff");
     other.unwrap();
 }
+
+#[test]
+fn a_rollout_spares_the_disk_under_an_overlay_although_its_vm_has_ended_with_no_hook() {
+    let cluster = cluster_of_clones();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.start();
+    libvirt.assert_writes(1);
+    libvirt.devices =
+        libvirt.devices.replace("<source", "<backingStore><source").replace("</source>", "</source></backingStore>");
+    // The stamp gets this disk's token once the watcher has been through the new XML.
+    cluster.ok(&format!("disk attach {} --host host-0 --as vm", DISKS[1]));
+    libvirt.add_disk(DISKS[1], &[]);
+    libvirt.put("devices", &libvirt.devices);
+    libvirt.put("run/libvirt/qemu/vm.xml", "");
+    libvirt.metadata();
+
+    cluster.detach_all(DISKS[0]);
+    cluster.ok(&format!("disk reset {} --to v101", DISKS[0]));
+    assert_eq!(bytes_of_disks(&cluster)[0], 1);
+}

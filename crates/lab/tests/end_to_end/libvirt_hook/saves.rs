@@ -200,3 +200,90 @@ fn a_restore_notices_that_a_read_only_disk_has_changed() {
     cluster.write(2, DISKS[1], 0, &[2; 512]);
     assert_refused(libvirt.launch(Some("restore"), &saved), &format!("or {} {CHANGED}", DISKS[1]));
 }
+
+#[test]
+fn a_restore_judges_only_the_read_only_disks_that_the_vm_still_has() {
+    let cluster = cluster();
+    cluster.ok("disk create cd --size 1MiB");
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let [kept, cd] = [DISKS[1], "cd"].map(|disk| {
+        let xml = libvirt.blockpool(&["xml", disk, "--as", "vm"]).succeeds();
+        xml.replace("@vm", "").replace("</disk>", "<readonly/></disk>")
+    });
+    libvirt.devices += &(kept + &cd);
+    let restore_without_cd = |changed| {
+        libvirt.start();
+        let ejected = libvirt.xml(&libvirt.save()).replace(&cd, "");
+        cluster.write(2, changed, 0, &[1; 512]);
+        libvirt.calls(&ejected, &["restore", "prepare", "started"]).map(drop)
+    };
+    assert_refused(restore_without_cd(DISKS[1]), CHANGED);
+    restore_without_cd("cd").unwrap();
+}
+
+#[test]
+fn a_restart_of_libvirt_changes_the_stamp_only_if_the_memory_may_have_been_copied() {
+    let cluster = cluster();
+    for (host, missed_job) in ["None", "Completed"].into_iter().enumerate() {
+        let libvirt = Libvirt::new(&cluster, host, &DISKS[host..=host]);
+        let wait_for_looks = |count| {
+            let asked = || fs::read_to_string(libvirt.folder.join("asked")).unwrap_or_default();
+            wait_until("the watcher has looked for missed jobs", || asked().matches("--completed").count() >= count);
+        };
+        libvirt.start();
+        wait_for_looks(1);
+        let dumped = libvirt.metadata();
+
+        libvirt.put("down", "");
+        fs::remove_file(libvirt.folder.join("events")).unwrap();
+        let note = cluster.socket(host).with_added_extension("libvirt").join("uncopied").join(UUID);
+        wait_until("the watcher has lost libvirt", || note.exists());
+        libvirt.put("job", missed_job);
+        libvirt.call(&libvirt.xml(&dumped), "reconnect", "-").succeeds();
+        libvirt.put("events", "");
+        fs::remove_file(libvirt.folder.join("down")).unwrap();
+
+        if missed_job == "None" {
+            wait_for_looks(3);
+            assert_eq!(libvirt.metadata(), dumped);
+        } else {
+            wait_until("the stamp has changed", || libvirt.metadata_now() != dumped);
+        }
+    }
+}
+
+#[test]
+fn the_package_has_a_vm_of_the_last_release_watched() {
+    let cluster = cluster();
+    let (libvirt, disk) = (Libvirt::new(&cluster, 0, &DISKS[..1]), DISKS[0]);
+    libvirt.calls("", &[]).unwrap();
+    cluster.ok(&format!("disk attach {disk} --host host-0 --as vm"));
+    let token = cluster.current_token(disk);
+    let note = cluster.socket(0).with_added_extension("libvirt").join(format!("running/{UUID}/{token}"));
+    libvirt.put(note.to_str().unwrap(), &format!("{disk:?}"));
+    let entry = format!("<disk name='{disk}' token='{token}'/>");
+    libvirt.put("metadata", &format!("<attachments xmlns='urn:blockpool:libvirt:1'>{entry}</attachments>"));
+    let snapshot = libvirt.metadata();
+
+    let postinst = fs::read_to_string(repository().join("packaging/debian/postinst")).unwrap();
+    assert!(postinst.contains("blockpool libvirt watch-older"));
+    libvirt.blockpool(&["watch-older"]).succeeds();
+    wait_until("the stamp has changed", || libvirt.metadata_now() != snapshot);
+    let saved = libvirt.save();
+    assert_refused(libvirt.launch(Some("restore"), &snapshot), CHANGED);
+    libvirt.launch(Some("restore"), &saved).unwrap();
+}
+
+#[test]
+fn an_idle_vm_keeps_its_disks_through_an_upgrade_from_the_last_release() {
+    let cluster = cluster();
+    let [first, second] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    first.start();
+    // That release's daemon kept no such notes.
+    fs::remove_dir_all(cluster.socket(0).with_added_extension("users")).unwrap();
+    cluster.restart(Node::Host(0)).unwrap();
+    assert_refused(second.launch(None, ""), "may be in use");
+    let saved = first.save();
+    wait_until("the disks are detached", || is_detached(&cluster));
+    second.launch(Some("restore"), &saved).unwrap();
+}
