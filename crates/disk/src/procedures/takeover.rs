@@ -218,6 +218,11 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
     };
     let replaces = matches!(aim, Aim::Reopen(_) | Aim::Clear { .. });
     let keeps_attachments = (plan.attachments, plan.marks) == (head.attachments, head.marks) && !replaces;
+    let mut content_since = if replaces { number } else { head.content_since };
+    // A new one would stop the earlier connections too (D16).
+    if planted!(ReopenKeepsTokens) && matches!(aim, Aim::Reopen(_)) {
+        content_since = head.content_since;
+    }
     let is_at_work = matches!(tenure, Tenure::Open { .. }) || matches!(aim, Aim::Tidy { is_done: false, .. });
     Ok(Head {
         epoch: Epoch { number, nonce: disk.io.random() },
@@ -225,7 +230,7 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
         attachments: plan.attachments,
         attachments_since: if keeps_attachments { head.attachments_since } else { number },
         marks: VmMarks { saved: plan.marks.saved && !replaces, ..plan.marks },
-        content_since: if replaces { number } else { head.content_since },
+        content_since,
         home_writer: home_writer(disk, &disk.state(), newest, plan, log, is_at_work),
         needs_upkeep: plan.needs_upkeep && tenure == Tenure::Closed,
         // Only a reopen makes a log that no holder has had.
