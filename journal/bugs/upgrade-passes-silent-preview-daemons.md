@@ -4,4 +4,8 @@
 
 **Cause.** crates/blockpool/src/commands/upgrade/preview.rs goes only by etcd's members, and itself waits for their leases to end. It looks at the daemons that are signed in on the array only with `--without-etcd`.
 
-**Open.** The script of this name shows it.
+**Fix.** It refuses in both cases while a daemon is signed in on the array.
+
+**Cost.** The operator must remove the notice of a host that has crashed for good. The refusal names the file.
+
+**Test.** The script of this name, and `daemons_that_are_signed_in_stop_the_upgrade_although_they_are_no_members`.

@@ -217,8 +217,9 @@ async fn check_one(files: Files<'_, impl Io>, view: &View, sound: Option<&View>)
     let map = Map { sources: view.0.map.sources.clone(), cache: PageCache::new(0) };
     let mut scan = map.scan(0..view.description().blocks());
     let image_end = view.description().origin_blocks();
-    let to_fingerprint = view.description().home.as_ref().map_or(0..0, |home| home.adopted.clone());
     while let Some(located) = scan.next(files).await {
+        let passed = located.iter().filter(|extent| extent.content == Content::Adopted);
+        let passed = Vec::from_iter(passed.map(|extent| extent.range.start));
         let mut located = VecDeque::from(view.mark_adopted(located));
         located.retain_mut(|extent| match extent.content {
             // Beyond its origin a plain disk is zeros where it is unwritten, and its volume must be too.
@@ -229,7 +230,7 @@ async fn check_one(files: Files<'_, impl Io>, view: &View, sound: Option<&View>)
             // Those that the fingerprinting has passed over could not be read then, so they are tried.
             Content::Adopted => {
                 report.unchecked_blocks += extent.blocks();
-                !to_fingerprint.contains(&extent.range.start)
+                passed.binary_search(&extent.range.start).is_ok()
             }
             content => matches!(content, Content::Block { .. } | Content::Unreadable),
         });

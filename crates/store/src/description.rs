@@ -23,7 +23,7 @@ pub struct Description {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Home {
     pub volume: Volume,
-    /// The part of an adopted volume that has no fingerprints yet (D13). Empty for any other volume.
+    /// It covers all blocks of an adopted volume that have no fingerprints yet (D13). Empty for any other volume.
     pub adopted: BlockRange,
 }
 

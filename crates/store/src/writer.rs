@@ -17,7 +17,7 @@ use crate::output::Output;
 use crate::position::{Epoch, Position};
 use crate::settings::Settings;
 use crate::snapshot::Snapshot;
-use crate::upkeep::{Chore, Job, Prepared, Ticket, is_cleaning_due, merge};
+use crate::upkeep::{Chore, Job, Prepared, Progress, Ticket, is_cleaning_due, merge};
 use crate::view::{State, View};
 use blockpool_block::{DiskId, Folder, SECTOR_BYTES, Set};
 use std::sync::{Arc, Weak};
@@ -44,6 +44,7 @@ pub struct Writer {
     log: Log,
     job: Weak<Ticket>,
     last_chore: Chore,
+    fingerprinting: Progress,
     /// Only the next round of [`Writer::make_room`] can drop that segment.
     last_round_left_segment: bool,
     /// The snapshot of a revert that has yet to be written.
@@ -59,6 +60,7 @@ impl Writer {
             log: Log::new(epoch, settings),
             job: Weak::new(),
             last_chore: Chore::BEFORE_WRITE_BACK,
+            fingerprinting: Progress::default(),
             last_round_left_segment: false,
             reverting_to: None,
             unfinished_commit: None,
@@ -181,7 +183,13 @@ impl Writer {
     /// There is none while another job or its result exists, or until the last checkpoint counts (S13). Jobs see only
     /// what that checkpoint holds.
     pub fn upkeep(&mut self, counted: Position, may_write_home: bool) -> Option<Job> {
-        let chore = Chore::next_due(&self.view.0.checkpoint, &self.log.settings, may_write_home, self.last_chore)?;
+        let chore = Chore::next_due(
+            &self.view.0.checkpoint,
+            &self.log.settings,
+            may_write_home,
+            self.last_chore,
+            &self.fingerprinting,
+        )?;
         self.start(chore, counted, self.log.settings)
     }
 
@@ -206,7 +214,7 @@ impl Writer {
         if self.job.strong_count() > 0 || (counted < self.view.checkpoint() && !planted!(WritesBackUncounted)) {
             return None;
         }
-        let job = Job::new(chore, &self.view, &self.log.numbers, settings);
+        let job = Job::new(chore, &self.view, &self.log.numbers, settings, self.fingerprinting.clone());
         (self.job, self.last_chore, self.unfinished_commit) = (Arc::downgrade(job.ticket()), chore, None);
         Some(job)
     }
@@ -233,6 +241,9 @@ impl Writer {
         }
         written?;
         self.end_job();
+        if let Some(progress) = prepared.progress() {
+            self.fingerprinting = progress.clone();
+        }
         if self.view.0.checkpoint.unfinished_pass.is_some() {
             self.last_chore = Chore::BEFORE_WRITE_BACK;
         }

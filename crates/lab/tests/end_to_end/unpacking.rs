@@ -72,6 +72,17 @@ fn as_is_unpacks_nothing() {
 }
 
 #[test]
+fn a_stream_that_a_guest_has_compressed_is_not_taken_for_its_disk() {
+    let (cluster, content) = start();
+    shell(&cluster, "gzip -1 <raw >vm.raw; cp vm.raw packed.raw.gz; truncate -s 8M vm.raw");
+    assert_refused(&cluster, "vm.raw", "--as-is");
+    shell(&cluster, "qemu-img convert -f raw -O vpc -o force_size,subformat=fixed vm.raw vm.vhd");
+    assert_refused(&cluster, "vm.vhd", "begins like a gzip file");
+    shell(&cluster, "import packed packed.raw.gz");
+    assert_same("packed", &cluster.content(&cluster.uri(0, "packed")), &content);
+}
+
+#[test]
 fn no_file_that_a_header_names_is_opened() {
     let (cluster, _) = start();
     let script = r#"

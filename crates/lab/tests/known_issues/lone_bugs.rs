@@ -50,15 +50,15 @@ scripts! {
     interrupted_resize_fails_later_vm, [], Open("every request of the new VM fails with an");
     interrupted_revert_mixes_later_backup, [], Open("bytes from before the revert and");
     lone_owner_reads_wait_for_etcd, [], Open("is down, a cached read of a disk that");
-    passing_read_error_leaves_blocks_unchecked, [], Open("bytes that nobody wrote, where reads had");
+    passing_read_error_leaves_blocks_unchecked, [], Fixed;
     #[ignore = "needs the programs of the preview"]
     previews_snapshot_is_called_damaged, [], Open("a sound snapshot of the preview's array is");
-    raw_disk_is_imported_decompressed, [], Open("raw was imported as what its guest had");
+    raw_disk_is_imported_decompressed, [], Fixed;
     reader_reconnects_across_revert, [], Open("with no error, the reader has got one half");
     start_beside_silent_host_leaves_no_visit, [], Open("status is OK and the drain has succeeded");
     unchecked_copy_stays_the_array, [], Open("no host has crashed; the durable flush");
     #[ignore = "needs the programs of 0.2.0"]
     upgrade_forgets_released_volumes, [], Open("the very file that the release has left is");
     #[ignore = "needs the programs of the preview"]
-    upgrade_passes_silent_preview_daemons, [], Open("the upgrade has passed two running daemons");
+    upgrade_passes_silent_preview_daemons, [], Fixed;
 }

@@ -1,5 +1,6 @@
 //! What a job changes in a checkpoint, and the simplest job: merging layers.
 
+use super::progress::Progress;
 use crate::checkpoint::{Checkpoint, Pass, Segment};
 use crate::error::Result;
 use crate::file::FileId;
@@ -35,7 +36,7 @@ pub(super) enum Finding {
         samples: Vec<BlockAddr>,
         is_unfinished: bool,
     },
-    FingerprintedUpTo(BlockAddr),
+    Fingerprinted(Progress),
 }
 
 impl Edit {
@@ -66,8 +67,8 @@ impl Edit {
                 }
             }
             Some(Finding::PassGivenUp) => checkpoint.unfinished_pass = None,
-            Some(Finding::FingerprintedUpTo(end)) => {
-                checkpoint.description.home.iter_mut().for_each(|home| home.adopted.start = *end);
+            Some(Finding::Fingerprinted(progress)) => {
+                checkpoint.description.home.iter_mut().for_each(|home| home.adopted = progress.still_adopted(home));
             }
         }
     }

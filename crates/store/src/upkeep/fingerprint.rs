@@ -1,6 +1,7 @@
 //! Gives fingerprints to the unwritten blocks of an adopted volume (D13). Write-back has never touched those.
 
 use super::edit::{Edit, Finding};
+use super::progress::Progress;
 use crate::blocks;
 use crate::description::Home;
 use crate::error::Result;
@@ -10,7 +11,7 @@ use crate::io::{HomeOp, Io};
 use crate::map::{LayerBuilder, Map};
 use crate::output::Output;
 use crate::view::View;
-use blockpool_block::{BlockAddr, Volume};
+use blockpool_block::{BLOCK_BYTES, BlockAddr, Volume};
 use futures::future::{Either, select};
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -24,11 +25,17 @@ const LEAST_BLOCKS: u64 = 1024;
 /// A block is a bad sector once so many more reads of it have failed, with a good read of another block after each.
 const TRIES: usize = 4;
 
-pub(super) async fn next_part<I: Io>(output: &Output<'_, I>, view: &View, home: &Home) -> Result<Edit> {
+pub(super) async fn next_part<I: Io>(
+    output: &Output<'_, I>,
+    view: &View,
+    home: &Home,
+    mut progress: Progress,
+) -> Result<Edit> {
     let (files, at_once) = (output.files, u64::from(output.settings.job_blocks));
-    let mut end = home.adopted.end.min(home.adopted.start.saturating_add(GROUPS * at_once));
+    let untried = progress.untried(home);
+    let mut end = untried.end.min(untried.start.saturating_add(GROUPS * at_once));
     let map = Map::of_layers(&view.0.checkpoint.layers, &view.0.map.cache);
-    let (mut scan, mut layer) = (map.scan(home.adopted.start..end), LayerBuilder::new(output, Some(&map)));
+    let (mut scan, mut layer) = (map.scan(untried.start..end), LayerBuilder::new(output, Some(&map)));
     let mut has_read = false;
     'job: while let Some(extents) = scan.next(files).await {
         if extents.iter().any(|extent| extent.content == Content::Unreadable) {
@@ -39,20 +46,20 @@ pub(super) async fn next_part<I: Io>(output: &Output<'_, I>, view: &View, home: 
         while !adopted.is_empty() {
             let group = blocks::take_group(&mut adopted, files.io.job_blocks(at_once as usize) as u64);
             if let Either::Right((found, _)) = select(pin!(files.io.hurried()), pin!(read(files, home, &group))).await {
-                layer.extend(found?).await?;
+                layer.extend(found.inspect(|found| progress.note(found))?).await?;
                 has_read = true;
                 continue;
             }
             end = group[0].range.start;
             if !has_read {
                 let least = blocks::take_group(&mut group.into(), LEAST_BLOCKS);
-                layer.extend(read(files, home, &least).await?).await?;
+                layer.extend(read(files, home, &least).await.inspect(|found| progress.note(found))?).await?;
                 end = least[least.len() - 1].range.end;
             }
             break 'job;
         }
     }
-    Ok(Edit { finding: Some(Finding::FingerprintedUpTo(end)), ..Edit::on_top(view, layer.finish().await?) })
+    Ok(Edit { finding: Some(Finding::Fingerprinted(progress.up_to(end))), ..Edit::on_top(view, layer.finish().await?) })
 }
 
 /// One entry of the map for each block. A bad sector stays `Adopted`, so it is served if it can be read again.
@@ -72,7 +79,7 @@ async fn read(files: Files<'_, impl Io>, home: &Home, group: &[Extent]) -> Resul
         match entries.iter().find(|entry| !lacks(entry)) {
             Some(sound) => probe(files, &home.volume, sound.range.start).await?,
             None if probe(files, &home.volume, 0).await.is_ok() => {}
-            None => probe(files, &home.volume, home.adopted.end - 1).await?,
+            None => probe(files, &home.volume, home.volume.size_bytes.saturating_sub(1) / BLOCK_BYTES as u64).await?,
         }
     }
     // What a guest has read is the disk's content, and a volume that has something else by now is damaged.

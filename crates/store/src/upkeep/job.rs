@@ -1,6 +1,7 @@
 //! Which job is due, and its life from the writer and back.
 
 use super::edit::{Edit, Finding, merge};
+use super::progress::Progress;
 use super::{clean, fingerprint, home};
 use crate::checkpoint::{Checkpoint, Pass, merge_from};
 use crate::error::Result;
@@ -28,6 +29,7 @@ pub struct Job {
     chore: Chore,
     view: View,
     pass: Pass,
+    progress: Progress,
     numbers: Numbers,
     settings: Settings,
     ticket: Arc<Ticket>,
@@ -63,7 +65,7 @@ impl Chore {
 
     /// For finding the closed disks that are worth opening (D6).
     pub fn due_at(view: &View, settings: Settings, may_write_home: bool) -> Option<Chore> {
-        Chore::next_due(&view.0.checkpoint, &settings, may_write_home, Chore::BEFORE_WRITE_BACK)
+        Chore::next_due(&view.0.checkpoint, &settings, may_write_home, Chore::BEFORE_WRITE_BACK, &Progress::default())
     }
 
     /// They take turns, so that one which keeps failing holds up no other.
@@ -72,6 +74,7 @@ impl Chore {
         settings: &Settings,
         may_write_home: bool,
         last: Chore,
+        progress: &Progress,
     ) -> Option<Chore> {
         let home = checkpoint.description.home.as_ref();
         let writes_back = home.is_some() && may_write_home && checkpoint.layers.iter().any(|layer| !layer.is_at_home);
@@ -83,16 +86,16 @@ impl Chore {
             // Write-back empties all segments anyway.
             Chore::Clean => !writes_back && clean::is_due(checkpoint, settings),
             Chore::Merge => oldest_to_merge(checkpoint).is_some(),
-            Chore::Fingerprint => home.is_some_and(|home| !home.adopted.is_empty()),
+            Chore::Fingerprint => home.is_some_and(|home| !progress.untried(home).is_empty()),
         })
     }
 }
 
 impl Job {
-    pub(crate) fn new(chore: Chore, view: &View, numbers: &Numbers, settings: Settings) -> Job {
+    pub(crate) fn new(chore: Chore, view: &View, numbers: &Numbers, settings: Settings, progress: Progress) -> Job {
         let ticket = Arc::new(Ticket { layers: view.0.checkpoint.layers.len(), first_number: numbers.next() });
         let pass = view.0.checkpoint.unfinished_pass.unwrap_or_else(|| new_pass(view));
-        Job { chore, view: view.clone(), pass, numbers: numbers.clone(), settings, ticket }
+        Job { chore, view: view.clone(), pass, progress, numbers: numbers.clone(), settings, ticket }
     }
 
     pub(crate) fn ticket(&self) -> &Arc<Ticket> {
@@ -137,7 +140,7 @@ impl Job {
             (Chore::Merge, _) => merge_layers(&output, view).await,
             (Chore::Clean, _) => clean::clean(&output, view).await,
             (Chore::WriteBack, Some(home)) => home::write_back(&output, view, home, self.pass, next_runs).await,
-            (Chore::Fingerprint, Some(home)) => fingerprint::next_part(&output, view, home).await,
+            (Chore::Fingerprint, Some(home)) => fingerprint::next_part(&output, view, home, self.progress).await,
             (Chore::WriteBack | Chore::Fingerprint, None) => unreachable!("only a plain disk has these chores"),
         };
         let edit = output.discard_on_error(edit).await?;
@@ -155,6 +158,10 @@ async fn merge_layers<I: Io>(output: &Output<'_, I>, view: &View) -> Result<Edit
 impl Prepared {
     pub(crate) fn ticket(&self) -> &Arc<Ticket> {
         &self.ticket
+    }
+
+    pub(crate) fn progress(&self) -> Option<&Progress> {
+        if let Some(Finding::Fingerprinted(progress)) = &self.edit.finding { Some(progress) } else { None }
     }
 
     pub(crate) fn apply(&self, checkpoint: &mut Checkpoint) {

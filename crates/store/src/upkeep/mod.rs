@@ -9,9 +9,11 @@ mod edit;
 mod fingerprint;
 mod home;
 mod job;
+mod progress;
 
 pub(crate) use clean::is_due as is_cleaning_due;
 pub(crate) use edit::merge;
 pub use home::{confirm, needs_checkpoint};
 pub(crate) use job::Ticket;
 pub use job::{Chore, Job, Prepared};
+pub(crate) use progress::Progress;

@@ -211,6 +211,29 @@ fn the_rest_of_an_adopted_volume_gets_fingerprints_despite_a_bad_sector() {
 }
 
 #[test]
+fn a_later_writer_fingerprints_a_sector_that_can_be_read_again() {
+    let mut description = plain(400);
+    description.home.as_mut().unwrap().adopted = 0..400;
+    let mut disk = Disk::new(description, Settings::tiny());
+    let adopted = |disk: &Disk| disk.open().description().home.clone().unwrap().adopted;
+    for number in [100, 101] {
+        while let Some(job) = disk.writer.upkeep(disk.position(), true) {
+            let prepared = block_on(job.run(&BadSector(&disk.array))).unwrap();
+            block_on(disk.writer.commit(&disk.array, &prepared)).unwrap();
+        }
+        assert_eq!(adopted(&disk), 5..6);
+        let epoch = blockpool_store::Epoch { number, nonce: 1 };
+        disk.writer = blockpool_store::Writer::new(disk.open(), epoch, disk.settings);
+    }
+    while let Some(job) = disk.writer.upkeep(disk.position(), true) {
+        let prepared = block_on(job.run(&disk.array)).unwrap();
+        block_on(disk.writer.commit(&disk.array, &prepared)).unwrap();
+    }
+    let report = block_on(check(&disk.array, &disk.open())).unwrap();
+    assert_eq!((report.checked_blocks, report.unchecked_blocks, adopted(&disk).count()), (400, 0, 0));
+}
+
+#[test]
 fn a_bad_sector_of_a_home_volume_takes_one_block() {
     let mut disk = Disk::new(plain(64), Settings::tiny());
     disk.write(0..20);

@@ -132,7 +132,7 @@ async fn open_folder(
     let is_head_old = written_in?.is_some_and(|it| it.number > head.epoch.number)
         || witness.as_ref().is_some_and(|it| it.head.supersedes(head.epoch));
     let (cache, drained, mut doubted) = (page_cache(), witness.and_then(|witness| witness.drained), None);
-    let (view, lacks_writes) = loop {
+    let (view, lack) = loop {
         ensure!(
             head.tenure != Tenure::Deleted || tolerance.allows_older,
             "it has been deleted or released; to take what is left of it, add --allow-older"
@@ -148,12 +148,17 @@ async fn open_folder(
         let now = if is_beyond_base { head.clone() } else { storage.head(id).await? };
         let is_settled = now == head || head.owner().is_none();
         if matches!(found, Ok((_, None))) && is_settled || finding == doubted {
-            break found.map(|(view, lack)| (view, lack.is_some()))?;
+            break found?;
         }
         (doubted, head) = (finding, now);
     };
-    if lacks_writes || is_head_old {
-        let finding = "its folder is damaged, or was not copied at one instant, and lacks writes that it once had";
+    if lack.is_some() || is_head_old {
+        let finding = if lack == Some(Lack::MaybeRecords) && !is_head_old {
+            "its folder, which the preview of 0.3.0 wrote, is either a sound snapshot from the seconds after a host's \
+             first write to it, or a copy that was not made at one instant and may lack writes"
+        } else {
+            "its folder is damaged, or was not copied at one instant, and lacks writes that it once had"
+        };
         ensure!(tolerance.allows_older, "{finding}; to export or restore what is left, add --allow-older");
         notice(finding);
     }
@@ -166,6 +171,8 @@ async fn open_folder(
 enum Lack {
     Position(Position),
     Records,
+    /// Under a head of the first format, no file says whether there have been records.
+    MaybeRecords,
 }
 
 /// The latest state that no takeover goes back behind (S4). Of a folder that lacks something, it is the latest of all.
@@ -182,9 +189,8 @@ async fn find_state(
     }
     let counted = match store::find_records(io, &end, head.epoch).await? {
         Records::Newest(position) => position,
-        // Under such a head no file says whether there have been records.
         Records::NoneYet if head.format == HeadFormat::First && end.position() > head.base => {
-            return Ok((end, Some(Lack::Records)));
+            return Ok((end, Some(Lack::MaybeRecords)));
         }
         Records::NoneYet => head.base,
         Records::Lost => return Ok((end, Some(Lack::Records))),

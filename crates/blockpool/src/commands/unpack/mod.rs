@@ -9,7 +9,7 @@ mod layout;
 use super::formats::{Compression, Format, HEAD_BYTES, VHD_FOOTER_BYTES, is_fixed_vhd};
 use super::limits::check_size;
 use super::{Bars, Content, notice};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
@@ -34,11 +34,17 @@ pub(super) fn unpack(source: File, path: &Path, size_bytes: Option<u64>, content
         Some(bytes) => bars.bytes("reading", bytes),
         None => bars.bar("reading", u64::MAX, "{prefix} {bytes}, {bytes_per_sec}"),
     };
+    let is_vhd = size_bytes.is_some() && disk_in_fixed_vhd(&source)?.is_some();
     let (mut source, mut head) = (bar.wrap_read(source), Vec::new());
     source.by_ref().take(HEAD_BYTES).read_to_end(&mut head)?;
     let whole = head.as_slice().chain(source);
     let copy = match Format::of(&head) {
         _ if content == Content::AsItIs => return spool(whole),
+        _ if is_vhd => spool(whole),
+        Format::Compressed(_) if path.extension().is_some_and(|suffix| suffix.eq_ignore_ascii_case("raw")) => bail!(
+            "its name says raw, but it looks compressed, as a guest can make its disk do; if it is a raw disk, add \
+             --as-is; else add .gz, .xz, .zst or .bz2 to its name"
+        ),
         Format::Compressed(Compression::Gzip) => spool(gzip::Members::new(whole)),
         Format::Compressed(Compression::Xz) => spool(liblzma::read::XzDecoder::new_multi_decoder(whole)),
         Format::Compressed(Compression::Zstd) => {

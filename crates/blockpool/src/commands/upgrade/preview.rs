@@ -25,11 +25,12 @@ pub(super) async fn upgrade(config: &Config, folder: &Path, marker: &MarkerFile,
                 "etcd doesn't have this array's cluster; check the [etcd] section, or if that etcd is lost add \
                  --without-etcd"
             );
-            ensure_daemons_have_stopped(folder, marker.cluster())?;
             "Run `blockpool recover`."
         }
         Err(error) => bail!(error),
     };
+    // A daemon that is paused or cut off from etcd is no member.
+    ensure_daemons_have_stopped(folder, marker.cluster())?;
     marker.raise().context("can't write the array's marker")?;
     notice(&format!("The array is upgraded. {next}"));
     Ok(())

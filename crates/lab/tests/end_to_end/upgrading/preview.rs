@@ -1,7 +1,7 @@
 //! What the real programs of 0.3.0's preview have left must open for ever. `make-preview` says what that is.
 
-use super::{go_back_to, read, unpacked_from};
-use crate::harness::{Cluster, Run, assert_same};
+use super::{assert_is_refused, go_back_to, read, unpacked_from};
+use crate::harness::{Cluster, Run, assert_same, tool};
 
 const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/upgrading/cluster-preview.tar.gz");
 const LAYERED: [&str; 3] = ["durable", "layered", "unwritten"];
@@ -43,6 +43,30 @@ fn a_stopped_cluster_starts_again_with_its_array_and_its_etcd() {
     cluster.ok("upgrade");
     assert!(cluster.ok("upgrade").contains("already"));
     start_and_assert_all_is_whole(&cluster);
+}
+
+#[test]
+fn daemons_that_are_signed_in_stop_the_upgrade_although_they_are_no_members() {
+    let cluster = unpacked_from(ARCHIVE);
+    go_back_to(&cluster, "running", Some("stopped"));
+    for _ in 0..3 {
+        assert_is_refused(&cluster, "upgrade", "a daemon has not stopped in order");
+        let refusal = cluster.fails("upgrade");
+        std::fs::remove_file(refusal.rsplit_once("remove ").unwrap().1.trim()).unwrap();
+    }
+    cluster.ok("upgrade");
+}
+
+#[test]
+fn a_copy_with_no_record_is_not_called_damaged() {
+    let cluster = unpacked_from(ARCHIVE);
+    let folder = cluster.path("running");
+    tool("find").args([&folder, "-name", "*.counted", "-delete"]).succeeds();
+    let export = format!("disk export durable {folder}.raw --from {folder}");
+    let refusal = cluster.fails(&export);
+    assert!(refusal.contains("sound snapshot") && !refusal.contains("is damaged"), "{refusal}");
+    cluster.ok(&format!("{export} --allow-older"));
+    assert_same("durable", &read(&cluster, "running.raw"), &read(&cluster, "read/durable-running"));
 }
 
 #[test]
