@@ -41,6 +41,8 @@ const URGENT_WRITERS: f64 = 10.0;
 const FIRST_WRITERS: (usize, usize) = (3, 5);
 /// Beyond this, logging would make read misses wait too long.
 const MOST_WRITERS: f64 = 48.0;
+/// Fewer make too few records to hold up reads. See journal/records-count-against-the-pace.md.
+const MANY_WRITERS: usize = 4;
 /// A batch is cut after one interval, and is late if it is still being written after this many.
 const LATE_INTERVALS: f64 = 1.2;
 /// Sending may catch up by this much, since timers are coarse.
@@ -162,13 +164,25 @@ impl Pacer {
                 return;
             }
             let ((_, ticket), (ops, sender)) = self.queue.pop_first().expect("the queue isn't empty");
-            let pace = if self.is_urgent(now) { 1.0 } else { self.idle.share_of_pace(now) };
-            let gap = Duration::from_secs_f64(ops as f64 * self.mean_seconds / (self.window(now) * pace));
-            self.next_send =
-                self.next_send.max(now.earlier_by(SLACK).unwrap_or_default()) + gap.min(LONGEST_GAP * ops as u32);
+            self.leave_gap(now, ops);
             self.in_flight.insert(ticket, (ops, now));
             sender.send(()).ok();
         }
+    }
+
+    /// An op has gone without waiting for its turn. While buffers fill, the array has none to spare, so the next request
+    /// waits in its place.
+    pub fn note_unpaced(&mut self, now: Time) {
+        if self.writers >= MANY_WRITERS {
+            self.leave_gap(now, 1);
+        }
+    }
+
+    fn leave_gap(&mut self, now: Time, ops: usize) {
+        let pace = if self.is_urgent(now) { 1.0 } else { self.idle.share_of_pace(now) };
+        let gap = Duration::from_secs_f64(ops as f64 * self.mean_seconds / (self.window(now) * pace));
+        self.next_send =
+            self.next_send.max(now.earlier_by(SLACK).unwrap_or_default()) + gap.min(LONGEST_GAP * ops as u32);
     }
 
     pub fn forget_hung(&mut self, now: Time) {

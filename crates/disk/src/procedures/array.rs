@@ -155,6 +155,11 @@ impl blockpool_store::Io for Array<'_> {
             (FolderOp::ReadBack { bytes, .. }, Purpose::Logging) if bytes.end - bytes.start >= BLOCK_BYTES as u64 => {
                 self.paced(1, perform(op)).await
             }
+            // Records can't wait (D3).
+            (FolderOp::Create { .. } | FolderOp::Delete { .. }, Purpose::Logging) => {
+                self.disk.pacer.borrow_mut().note_unpaced(self.disk.io.now());
+                perform(op).await
+            }
             (_, Purpose::Upkeep) => self.paced(1, perform(op)).await,
             (_, Purpose::GuestRead | Purpose::Takeover) if op.only_looks() => detour::folder(self.disk, op).await,
             _ => perform(op).await,
