@@ -24,3 +24,4 @@ over five seeds its longest write went from between 0.67 and 0.89 s to between 0
 
 In the table's runs the array stays 98% busy. The oldest unlogged write at the end is 3.0 to 3.6 s old, against 2.7 to 3.2 s before.
 It was not measured on real processes.
+It makes [some of the model's storms a little slower](cost-of-the-fixes-in-0.3.0.md).

@@ -1,0 +1,40 @@
+# What the fixes of 0.3.0 cost
+
+These figures of the storm model have moved by more than the scoreboard allows. None is from real processes.
+The last column also has [records that count against the pace](records-count-against-the-pace.md), and is the committed one.
+
+| Row | Figure | Before | With the fixes | And the pace |
+|---|---|---|---|---|
+| `rush` | Read ops | 54,317 | 62,638 | 62,481 |
+| `login` | p99 wait, s | 38.5 | 38.9 | 42.8 |
+| `burst` | p99 wait, s | 1.21 | 1.38 | 1.32 |
+| | Median and warm median, s | 0.851, 0.838 | 1.06, 1.03 | 1.03, 1.01 |
+| | Read ops | 30,608 | 35,307 | 35,055 |
+| | Read-backs among them | 14,141 | 18,272 | 18,061 |
+| `burst-wide` | p99 wait, s | 0.974 | 1.14 | 1.17 |
+| | Median and warm median, s | 0.725, 0.715 | 0.902, 0.902 | 0.905, 0.910 |
+| | Read ops | 26,791 | 32,380 | 32,144 |
+| | Read-backs among them | 15,234 | 20,137 | 19,887 |
+| `hot-blocks` | Read ops | 22,511 | 26,605 | 26,605 |
+| | Looks among them | 14,427 | 18,519 | 18,519 |
+| `morning-few-ops` | p99 wait, s | 8.66 | 10.3 | 9.39 |
+| `patch` | Read ops | 27,228 | 30,704 | 30,287 |
+| | Read-backs among them | 5,754 | 9,152 | 8,978 |
+| | Flushes and other changes | 1,597 | 2,358 | 2,372 |
+
+## Causes that were measured
+
+**Looks, and the bursts' waits.** The first look at a disk of which etcd knows nothing now lists its folder, to notice an old head. The model makes its disks behind etcd's back, so each pays that op as its desktop starts.
+Without the listing, `burst` has a median of 0.844 s and a p99 of 1.16 s. A real disk is in etcd from its creation on, so it pays then, or after etcd has lost it. The model was left as it is.
+
+**`morning-few-ops` moves by chance.** Its p99 is from one run. Without the listing it was 11.1 s, and without the `.epoch` file as well it was 14.4 s.
+
+**The pace.** It takes `rush` from a median of 9.11 s to 9.41 s and from a p99 of 15.2 s to 16.0 s, and the p99 of reads in `burst` from 28.2 ms down to 25.6 ms.
+In `login` it takes the oldest unlogged write from 27.8 s to 30.5 s, and leaves the median wait as it was. These are single runs, so some of this may be chance.
+
+## Causes that were read from the code
+
+**Read-backs.** A drain now reads every header since the checkpoint, up to 32 for each disk, and these rows end with a drain. In `burst` that takes 6.54 s instead of 4.97 s.
+A sweep also confirms its folder once more, and a takeover confirms a new base.
+
+**Other changes.** Each epoch that logs makes an `.epoch` file, and a file is renamed before it is deleted. In `patch` every disk gets a new epoch, and sweeps the last one's files.
