@@ -47,6 +47,9 @@ pub struct Catalog {
 struct State {
     /// The last reading of each name that has been opened or attached here.
     seen: BTreeMap<String, Reading>,
+    /// Sizes that disks have shown and that their records lacked, each with its [`Head::content_since`]. An interrupted
+    /// resize leaves such a record.
+    unrecorded_sizes: BTreeMap<DiskId, (u32, u64)>,
     opening: BTreeMap<String, Weak<()>>,
     refusals: LogLimit,
 }
@@ -99,7 +102,27 @@ impl Catalog {
     }
 
     pub fn expect(&self, record: DiskRecord) {
-        self.remember_disk(record, None);
+        self.remember_disk(record.clone(), None);
+        let catalog = self.clone();
+        tokio::spawn(async move {
+            let look_up = timeout(WAIT_FOR_NEWS, catalog.mailbox.command(record.id, Command::LookUp));
+            if let Ok(Some(Ok(Outcome::Found(head, description)))) = look_up.await {
+                catalog.note_size(&record, &head, description.size_bytes);
+            }
+        });
+    }
+
+    fn note_size(&self, record: &DiskRecord, head: &Head, size_bytes: u64) {
+        if size_bytes > record.size_bytes {
+            self.state().unrecorded_sizes.insert(record.id, (head.content_since, size_bytes));
+        }
+    }
+
+    /// A disk only grows until its content is replaced.
+    fn with_likely_size(&self, record: &DiskRecord, head: &Head) -> DiskRecord {
+        let shown = self.state().unrecorded_sizes.get(&record.id).copied();
+        let shown = shown.filter(|(since, _)| *since == head.content_since).map_or(0, |(_, size_bytes)| size_bytes);
+        DiskRecord { size_bytes: record.size_bytes.max(shown), ..record.clone() }
     }
 
     /// Gives the newest head that is known of the disk.
@@ -165,7 +188,7 @@ impl Catalog {
             let head = self.remember_disk(record.clone(), newest([known, witnessed.as_ref().ok().cloned().flatten()]));
             // A reset or a revert may be about to change the size, and there is no VM to let in.
             let head = head.filter(|head| !head.is_just_cleared() || asked.contains('@'));
-            match (head.map(|head| self.open_disk(&record, head, asked)), witnessed) {
+            match (head.map(|head| self.open_disk(&self.with_likely_size(&record, &head), head, asked)), witnessed) {
                 (Some(Ok((info, mut opened))), _) => {
                     *opened.guessed_size().expect("it is a disk") = Some(info.size_bytes..=info.size_bytes);
                     return Ok((info, opened));
@@ -185,6 +208,7 @@ impl Catalog {
                     return self.open_snapshot(&record, head, description, snapshot).map_err(Refusal::Final);
                 }
                 let (size_bytes, origin) = (description.size_bytes, description.origin);
+                self.note_size(&record, &head, size_bytes);
                 let record = DiskRecord { size_bytes, origin, home: description.home.map(|it| it.volume), ..record };
                 self.remember_disk(record.clone(), Some(head.clone()));
                 self.open_disk(&record, head, asked).map_err(Refusal::Final)

@@ -251,12 +251,25 @@ async fn find_array(
         name::check_number_is_own(&Notices::new(array.clone(), cluster), &host.name).await?;
     }
     // An array that is full or silent takes no visit, which is no reason to stay away.
+    let visitor = array.clone();
+    let mut leaving = Box::pin(async move { visitor.leave_visit().await });
     let (checked, visit) =
-        tokio::join!(timeout(VISIT_TIMEOUT, array.check_mount()), timeout(VISIT_TIMEOUT, array.leave_visit()));
+        tokio::join!(timeout(VISIT_TIMEOUT, array.check_mount()), timeout(VISIT_TIMEOUT, &mut leaving));
     if let Ok(Err(flaw @ ArrayFailure::NoMarker(_))) = checked {
         return Err(flaw.into());
     }
-    let Ok(Ok(Some(visit))) = visit else { return Ok(array) };
+    let Ok(visit) = visit else {
+        // Silent hosts delay it too. This may then be a copy, which only the visit would show them.
+        let etcd = etcd.clone();
+        tokio::spawn(async move {
+            let Ok(Some(visit)) = leaving.await else { return };
+            while etcd.record_visit(seen, visit).await.is_err_and(|error| error.is_transient()) {
+                sleep(RETRY_PAUSE).await;
+            }
+        });
+        return Ok(array);
+    };
+    let Ok(Some(visit)) = visit else { return Ok(array) };
     until_etcd_answers(async || etcd.record_visit(seen, visit).await).await?;
     // Of hosts that start at once on different copies, one has recorded its visit, and the others find it missing.
     wait_for_array(etcd, &array, host).await?;

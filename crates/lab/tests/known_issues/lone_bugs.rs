@@ -47,7 +47,7 @@ scripts! {
     refused_reset_discards_disk, [], Fixed;
     write_past_end_stops_logging, [], Fixed;
     hung_files_stop_guest_at_takeover, [Fuse], Open("no host has failed and the buffers are");
-    interrupted_resize_fails_later_vm, [], Open("every request of the new VM fails with an");
+    interrupted_resize_fails_later_vm, [], Fixed;
     interrupted_revert_mixes_later_backup, [], Open("bytes from before the revert and");
     lone_owner_reads_wait_for_etcd, [], Open("is down, a cached read of a disk that");
     passing_read_error_leaves_blocks_unchecked, [], Fixed;
@@ -55,7 +55,7 @@ scripts! {
     previews_snapshot_is_called_damaged, [], Open("a sound snapshot of the preview's array is");
     raw_disk_is_imported_decompressed, [], Fixed;
     reader_reconnects_across_revert, [], Open("with no error, the reader has got one half");
-    start_beside_silent_host_leaves_no_visit, [], Open("status is OK and the drain has succeeded");
+    start_beside_silent_host_leaves_no_visit, [], Fixed;
     unchecked_copy_stays_the_array, [], Open("no host has crashed; the durable flush");
     #[ignore = "needs the programs of 0.2.0"]
     upgrade_forgets_released_volumes, [], Open("the very file that the release has left is");
