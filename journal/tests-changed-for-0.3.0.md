@@ -1,0 +1,78 @@
+# The tests that were changed for 0.3.0
+
+A test that is wrong may only be replaced by one as strict, and someone else checks that. This is that check, from f518cb3a to 568c62e7.
+**The verdicts are model-labelled,** by a model that wrote none of the changes. They come from reading, unless a run is named. No Rust test was run for this.
+New tests, and changes that only fill in a new field, are left out.
+
+## Tests, rigs and checkers
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `stored::costs`: `a_stream_is_written_once`, `a_disk_that_mkfs_has_trimmed_…` | They drain before the detach, and not after | **Weaker.** The limits are the same, but the load now avoids a real cost: a detach stores an unfinished batch twice. P29 allows that, and these are no fault tests |
+| `proxmox::a_migration_that_fails_hands_nothing_over` | It waits for the target's token to end after its QEMU | **Weaker.** The later end is meant, but nothing is asserted while that QEMU lives |
+| Simulator, `guests.rs` | A failed request is excused if the disk's content was replaced since its guest came | As strict as D16 allows. Such a request must now fail, and a replacement ends every token |
+| `a_link_in_a_snapshot_is_not_taken_for_the_volume_as_it_was` | The good restore has `--trust-files` | As strict. It asserted a bug, and its refusals and byte checks stay |
+| `resetting::a_clone_goes_back_…` | An old reader must get `EIO`, and not the new content | As strict. It asserted a bug. New readers are still compared |
+| `deleting::a_disk_that_waits_for_a_lost_log_…` | It expects a refusal, and fences before the delete | Stricter |
+| `identity::a_write_back_that_meets_another_mount_…` | Both mounts share the disk's folder, which is no longer merged by hand | As strict. The missing volume and the checks stay |
+| `recovery::old_hosts::a_write_that_is_stuck_…` | It waits for the daemon's end before it tries the fence | Stricter. Only the writer can now cause the refusal |
+| `indexes::adopting_an_image_reads_its_content_once_…` | Nine more blocks, for the index's read-back | As strict. The count is still exact |
+| `monitoring::metrics_say_where_reads_were_served_from` | The import's reads are subtracted | As strict. The bound is for the clones |
+| `libvirt_hook`'s stand-in | `release` passes the live metadata, the XML is passed on, and a stamp must name all tokens | As strict, and nearer to libvirt |
+| `a_vm_with_two_disks_…`, `a_handover_and_a_detach_…` | The destination is running before its guest writes | As strict. The write must still wait. `a_write_that_blocks_a_migration_ends_it` has the other order |
+| `a_host_whose_clock_says_1970_…`, `unset-clock-prunes-tombstone` | They preload libfaketime without its command | As strict. Both check that the clock is wrong |
+| `snapshots::a_reader_never_gets_another_snapshot_…` | It asserts a refusal, and adds `--reuse-name` | Stricter |
+| `check/episodes.py` (`snapshots`), `running-vm-gets-adopted-file` | `--reuse-name` | As strict. It only reaches the same scene |
+| `unpacking` | Three more ways to pack. A refusal must leave the images as they were, and not none | Stricter |
+| `a_marker_of_another_cluster_…`, `an_upgrade_that_is_killed_…`, `the_stored_form_never_changes` | The new formats | As strict. The old head has a test of its own |
+| `sessions::a_lost_write_ends_…` | The marks' folder is broken after the writer has died, since it now reads its mark first | As strict. Both assertions stay |
+| `a_session_that_was_opened_while_the_marker_changed_…` | An error no longer counts as an open session | As strict |
+| `failed-commands-take-effect` | `durable-flush on` must succeed before the fence | As strict. `unfenced.rs` still has a switch that fails |
+| `stale-memory-is-restored` | `prepare` gets the XML that `restore` gave | As strict. It demands the same refusal |
+| `known_issues/lab.sh` | `log_shim` lets writes to `.given-up/` pass | As strict. It is there to fault logging, and it held the reopen's new copy |
+| `known_issues/main.rs` | The README has the list, and a row may be ignored | As strict. No older script is ignored |
+| `interrupted_commands` | Three new commands are exempt, and `/blockpool/counted/` is not counted | As strict. They read or detach, and hosts write those keys |
+| `a_last_host_that_hangs_…`, `the_rest_of_an_adopted_volume_…` | No longer expected to fail | Stricter |
+| `hosts/damage.rs`, and the simulator's `manager.rs` | Snapshots give a true `seen` | As strict |
+| Simulator, `checks.rs`, `ending.rs` and `model/array.rs` | Late deletes excuse no ruined disk, and no trouble may be left | Stricter |
+| `hosts/rig.rs`, and the simulator's sites | New ops. `ReadFurthest` is a `Read`, `FindData` finds nothing, and `clock_may_stop` is off | As strict, but those three new paths are not simulated |
+| The lab's scenarios | They set `clock_may_stop=false` | As strict. They measure what they did, and not a VM's default |
+| `check/libvirt/boot-host` | /var/lib/blockpool outlives a reboot | As strict, and as on a real host |
+| The fuzz target `head`, the head's round trip, `store.cc` | More cases | Stricter |
+| Unit tests of `domain.rs` and `activity.rs` | A finer `Layer`, and a new argument | As strict |
+
+## Scripts, against their finders' originals
+
+About 140 differ only in comments, quoting and the like. None of that changes a meaning. `abandoned-hosts-key-cannot-be-revoked` quotes a whole command, but `on` splits it again.
+
+| Script | What changed | Verdict |
+|---|---|---|
+| `export-steps-back-after-failover` | The first export may lack the batch that didn't count | **Weaker** in one place: the second export is then not compared with anything |
+| `half-restored-backup-is-called-finished` | It kills the copy, as the new steps write through no daemon | Stricter. The second run must finish |
+| `late-deletes-ruin-restored-folder` | It holds renames too | As strict. A delete now begins with one |
+| `reboot-in-postcopy-deadlocks` | The write may be answered, or wait | As strict. One that waits is judged as before |
+| `failed-revert-discards-disk-later`, `held-back-lun-returns-with-old-size` | One excuse less, and one check more | Stricter |
+| `forgotten-host-makes-new-certificate` | `--allow-older` | As strict. Without it an unrelated refusal hid the bug |
+| `small-write-holds-up-all-writes` | Removed | As strict. `partial-write-holds-up-later-writes` shows that bug |
+| `orphaned-log-outlasts-ten-seconds` | CI has it in virtual time instead | As strict |
+| Eight scripts of open bugs | Ignored, as they depend on a race or on speed | **Weaker.** Only `make check-more` shows those bugs |
+
+## Promises
+
+The text of no promise has become weaker. P7, P64, P75 and the paragraph on clocks are stronger. The product is weaker than the text in two places:
+
+- **P44 and P45.** An owner without a peer now needs etcd and the array for each read. In a run with etcd down, the preview answered a cached read and this version didn't. That is `lone-owner-reads-wait-for-etcd`.
+- **A folder that has gone back** can no longer always be reopened, as guarantees.md says it can. An adopted disk's may have to be restored under another name.
+
+## Scripts that are marked as fixed
+
+The 171 new ones were read, and 38 were run to see by which way they pass.
+
+None of those passed through an unrelated refusal. The scripts that need libvirt, 0.2.0 or a site were only read. These prove less than they seem to:
+
+| Script | Why |
+|---|---|
+| `lone-owner-serves-deleted-disk` | The delete is now refused, so it never reaches the lone owner's read. A copy that detaches, deletes and reads passed too |
+| `rejoin-discards-hosts-configuration` | Any mention of a setting or of blockpool.toml passes, even if the join has failed, and before the files are compared |
+| `reopen-erases-only-copy-from-volume` | It would also pass if the reopen failed. A copy that demands the reopen passed |
+| `interrupted-forget-revokes-host-later` | It passes if the host doesn't come back, for whatever reason |
