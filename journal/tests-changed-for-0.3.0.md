@@ -76,3 +76,11 @@ None of those passed through an unrelated refusal. The scripts that need libvirt
 | `rejoin-discards-hosts-configuration` | Any mention of a setting or of blockpool.toml passes, even if the join has failed, and before the files are compared |
 | `reopen-erases-only-copy-from-volume` | It would also pass if the reopen failed. A copy that demands the reopen passed |
 | `interrupted-forget-revokes-host-later` | It passes if the host doesn't come back, for whatever reason |
+
+## After this review
+
+`a_migration_that_fails_hands_nothing_over`, export-steps-back-after-failover, lone-owner-serves-deleted-disk, reopen-erases-only-copy-from-volume, rejoin-discards-hosts-configuration and
+interrupted-forget-revokes-host-later got the stricter lines that the reviewer proposed. The scripts that depend on a race stay outside CI until they are made certain.
+
+Two changes came later. The tests of `unfenced.rs` with backlogs now wait for their disks' fingerprints before the fault, since fingerprinting has its turn even during a drain, and its read then hung before any write.
+long-zeroing-restarts-at-each-move and release-reads-holes-between-blocks judge how long something takes, so they run alone. Their limits are unchanged.

@@ -65,6 +65,8 @@ impl Disk {
 /// `fault`. Then that strikes its whole mount, while it logs some more.
 fn disks_with_backlogs(cluster: &Cluster, fault: MountFault) -> [Disk; 2] {
     let mut disks = DISKS.map(|name| Disk::adopt(cluster, name, BACKLOG_BYTES));
+    // A read for the fingerprints would otherwise meet the fault before any write does.
+    wait_until("both have fingerprints", || DISKS.iter().all(|name| cluster.disk(name)["needs_upkeep"] == false));
     let mut clients = DISKS.map(|name| cluster.start_guest(0, name));
     for (disk, client) in disks.iter_mut().zip(&mut clients) {
         disk.write(client, 0, 4096);

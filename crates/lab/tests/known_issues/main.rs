@@ -15,7 +15,12 @@ use std::sync::RwLock;
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/known_issues");
 const PAGE: &str = include_str!("../../../../README.md");
 /// These judge how long something takes, so no other script runs beside them.
-const TIMED: [&str; 2] = ["handover-waits-for-notices", "forwarded-read-starves"];
+const TIMED: [&str; 4] = [
+    "handover-waits-for-notices",
+    "forwarded-read-starves",
+    "long-zeroing-restarts-at-each-move",
+    "release-reads-holes-between-blocks",
+];
 
 #[derive(PartialEq)]
 enum Bug {

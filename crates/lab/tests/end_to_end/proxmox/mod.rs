@@ -172,6 +172,7 @@ fn a_migration_that_fails_hands_nothing_over() {
     // Proxmox doesn't wait for the target's QEMU to end.
     let failed = target.start(100, &volume, Some(source));
     target.deactivate(&volume);
+    assert!(attachments(&cluster).contains(&"current on host-0".to_owned()));
     drop(failed);
     wait_until("the target's token has ended", || attachments(&cluster) == ["current on host-0"]);
 
