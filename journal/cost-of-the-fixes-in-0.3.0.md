@@ -29,8 +29,10 @@ Without the listing, `burst` has a median of 0.844 s and a p99 of 1.16 s. A real
 
 **`morning-few-ops` moves by chance.** Its p99 is from one run. Without the listing it was 11.1 s, and without the `.epoch` file as well it was 14.4 s.
 
+**So does `login`.** With its chance reshuffled twice, its p99 was 40.8 and 40.1 s without the change to the pace, and 41.2 and 39.1 s with it.
+
 **The pace.** It takes `rush` from a median of 9.11 s to 9.41 s and from a p99 of 15.2 s to 16.0 s, and the p99 of reads in `burst` from 28.2 ms down to 25.6 ms.
-In `login` it takes the oldest unlogged write from 27.8 s to 30.5 s, and leaves the median wait as it was. These are single runs, so some of this may be chance.
+These are single runs, so some of this may be chance.
 
 ## Causes that were read from the code
 
