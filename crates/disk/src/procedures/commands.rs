@@ -1,7 +1,7 @@
 //! Carries out operators' commands.
 
 use super::array::{Array, Patient, open};
-use super::ask::{ask, ask_patiently};
+use super::ask::{REPEAT_AFTER, ask, ask_patiently};
 use super::logging::replaces_content;
 use super::queries::{confirm_ownership, query};
 use super::steward::order;
@@ -9,7 +9,7 @@ use super::witness::{look, raise};
 use super::{home, reopen, tidy};
 use crate::interface::command::{Command, CommandError, Outcome, Trouble};
 use crate::interface::head::{Head, MarkChange, Tenure};
-use crate::interface::message::{Answer, Finding, Query, Question};
+use crate::interface::message::{Answer, Finding, Message, Query, Question};
 use crate::runtime::io::Backoff;
 use crate::runtime::signal::race;
 use crate::state::disk::{Aim, Disk, State};
@@ -27,6 +27,9 @@ const PARTED_WITHIN: Duration = Duration::from_secs(2);
 
 /// Publishing a folder may be repeated, and an error leaves open whether the disk exists.
 const PUBLISH_TRIES: usize = 5;
+
+/// An owner also denies an epoch in the middle of its own takeover, so it is asked this often before it loses the disk.
+const DENIALS: usize = 4;
 
 type Result<T> = std::result::Result<T, CommandError>;
 
@@ -118,12 +121,17 @@ async fn change_attachments(disk: &Disk, change: AttachmentChange, marks: MarkCh
 
 /// Fails if another host serves the disk.
 async fn check_not_served_elsewhere(disk: &Disk) -> Result<Head> {
-    let head = look(disk).await?;
-    if let Some(owner) = head.owner().filter(|owner| *owner != disk.io.me) {
-        let answer = ask(disk, owner, disk.io.serial(), head.epoch, Question::Query(Query::Describe)).await;
-        if let Some(Answer::Found(_) | Answer::Working) = answer {
-            return Err(CommandError::OwnedBy(owner));
+    let mut head = look(disk).await?;
+    for tries_left in (0..DENIALS).rev() {
+        let Some(owner) = head.owner().filter(|owner| *owner != disk.io.me) else { break };
+        match ask(disk, owner, disk.io.serial(), head.epoch, Question::Query(Query::Describe)).await {
+            Some(Answer::Found(_) | Answer::Working) => return Err(CommandError::OwnedBy(owner)),
+            Some(Answer::NotHere(_)) if tries_left > 0 => {}
+            _ => break,
         }
+        disk.io.send(owner, Message::Head { disk: disk.id(), head: Box::new(head) });
+        disk.io.sleep(REPEAT_AFTER).await;
+        head = look(disk).await?;
     }
     Ok(head)
 }

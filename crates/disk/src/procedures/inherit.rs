@@ -12,6 +12,10 @@ use crate::state::disk::{Disk, State};
 use crate::state::log::{Piece, Unheld};
 use blockpool_block::Incarnation;
 use blockpool_store::{Epoch, Position};
+use std::time::Duration;
+
+/// The guest waits meanwhile, since its log is sealed. An array that hangs shows as little as one that fails.
+const CONFIRM_WITHIN: Duration = Duration::from_secs(5);
 
 pub(crate) struct Inheritance {
     pub mark: Position,
@@ -65,7 +69,7 @@ async fn take_rescue(disk: &Disk, head: &Head) -> blockpool_store::Result<Option
 /// the right copy an old one (D2), which only a delete needn't mind.
 pub(crate) async fn inherit_confirmed(disk: &Disk, head: &Head, deletes: bool) -> Result<Inheritance, Trouble> {
     let log = inherit(disk, head).await?;
-    if deletes || log.mark == head.base || !blockpool_store::lacks(&Array::of(disk), disk.id(), log.mark).await {
+    if deletes || log.mark == head.base || !is_seen_to_lack(disk, log.mark).await {
         return Ok(log);
     }
     // A later owner deletes this one's files.
@@ -78,6 +82,10 @@ pub(crate) async fn inherit_confirmed(disk: &Disk, head: &Head, deletes: bool) -
         return Ok(if position == log.mark { log } else { Inheritance::of(position) });
     }
     Err(Trouble::Damaged(format!("its batch at {:?} (epoch/segment/block) is missing, damaged or old", log.mark)))
+}
+
+async fn is_seen_to_lack(disk: &Disk, mark: Position) -> bool {
+    disk.io.within(CONFIRM_WITHIN, blockpool_store::lacks(&Array::of(disk), disk.id(), mark)).await == Some(true)
 }
 
 /// None if the holder is silent or lacks the log.

@@ -266,10 +266,12 @@ impl Logger<'_> {
             if alteration.done.is_canceled() {
                 return Some(());
             }
+            // The try may land after its command has gone (D16).
+            self.disk.state().owner_of(self.epoch)?.is_replacing = replaces;
             let written = writer.change(&Array::of(self.disk), &alteration.change, through).await;
             if let Err(refusal @ Error::Refused(_)) = written {
                 alteration.done.send(Err(refusal)).ok();
-                return Some(());
+                return self.owner(|owner| owner.is_replacing = false);
             }
             self.owner(|owner| (owner.is_replacing, owner.has_stray_change) = (replaces && written.is_ok(), true))?;
             if self.raise(written, Some(through)).await? {

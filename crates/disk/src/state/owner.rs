@@ -33,7 +33,7 @@ pub(crate) struct Owner {
     /// When its last batch ended.
     pub logged_at: Time,
     pub alterations: VecDeque<Alteration>,
-    /// A reset or revert doesn't count yet, so nothing may be read (D12).
+    /// A reset or revert is being written or doesn't count yet, so nothing may be read (D12).
     pub is_replacing: bool,
     /// A try at a change may be the last thing in the folder, where a reopen would find it (S10).
     pub has_stray_change: bool,

@@ -4,7 +4,7 @@ use crate::faults::io_error;
 use crate::guests::{Client, read_of};
 use crate::rig::Rig;
 use blockpool_block::{AttachmentChange, DiskId};
-use blockpool_disk::{Command, Reply};
+use blockpool_disk::{Command, CommandError, Reply};
 use blockpool_store::Change;
 
 fn running(hosts: usize, create: fn(&mut Rig) -> DiskId) -> (Rig, DiskId, Client) {
@@ -109,4 +109,19 @@ fn a_flush_waits_for_no_fence() {
     rig.write(client, 2, 2);
     rig.command(1, disk, Command::Flush).unwrap();
     assert!(rig.at_home(disk, 2..4) == 0 && rig.outlives_power_cut_and_reopen(disk, 4));
+}
+
+#[test]
+fn a_drain_leaves_the_disk_to_an_owner_that_is_changing_its_head() {
+    let (mut rig, disk, _) = running(3, Rig::create);
+    let (before, attachment) = (rig.head(disk), rig.new_attachment(0));
+    rig.hang(|it| it.host == 0 && it.changes_folder);
+    let attach = rig.begin_change(0, disk, AttachmentChange::Attach(attachment));
+    rig.run_millis(50);
+    let drain = rig.begin(1, disk, Command::Drain);
+    rig.run_millis(200);
+    rig.mend_array();
+    assert_eq!(rig.finish(drain).err(), before.owner().map(CommandError::OwnedBy));
+    rig.finish(attach).unwrap();
+    assert_eq!(rig.head(disk).epoch.number, before.epoch.number + 1);
 }

@@ -46,9 +46,9 @@ scripts! {
     orphaned_log_outlasts_ten_seconds, [], Open("5 s before the power cut, and that the");
     refused_reset_discards_disk, [], Fixed;
     write_past_end_stops_logging, [], Fixed;
-    hung_files_stop_guest_at_takeover, [Fuse], Open("no host has failed and the buffers are");
+    hung_files_stop_guest_at_takeover, [Fuse], Fixed;
     interrupted_resize_fails_later_vm, [], Fixed;
-    interrupted_revert_mixes_later_backup, [], Open("bytes from before the revert and");
+    interrupted_revert_mixes_later_backup, [], Fixed;
     lone_owner_reads_wait_for_etcd, [], Open("is down, a cached read of a disk that");
     passing_read_error_leaves_blocks_unchecked, [], Fixed;
     #[ignore = "needs the programs of the preview"]
