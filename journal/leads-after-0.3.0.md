@@ -10,19 +10,19 @@ The models that made and tested the fixes read these gaps in the code. None has 
 | Starts | Nothing locks a plain disk's volume while its daemon is down |
 | Handovers | `handover --to` has no guard if the source's daemon is silent or has restarted |
 | Forgotten hosts | An owner and its peer that are forgotten, and have lost the array too, don't stop a reopen |
-| Saves | `disk delete` and `disk release` ignore a saved VM and an overlay. An overlay is marked only at its VM's start or end |
+| Saves | `disk delete` and `disk release` ignore a saved VM and an overlay. A power cut within a second of a disk-only snapshot leaves its overlay unmarked |
 | Saves | A snapshot of the memory and a later save share a stamp if the save was queued behind it, or the watcher was killed |
 | Saves | A changed read-only disk goes unnoticed if etcd was down at the save, or one writer stayed attached |
 | Auto-reset | `virsh set-lifecycle-action` can hide a running desktop's shutdowns |
-| Readers | A QEMU that only reads, and reconnects after a daemon's restart, counts as new and so can span a reset |
+| Upgrades | An idle VM that has run through the upgrade from the preview is guarded only against the hook's starts. `disk attach`, a plug and Proxmox can take its disk |
 | Resets | If a host's answer is lost just as a start interrupts a reset, the command can refuse a disk that it has reset |
 | Exports | One can step back if it ended at a rescue, or at a plain disk's checkpoint that has yet to count |
-| Old folders | A folder that loses only its last 10 s in a power cut goes unnoticed |
-| Copies of the array | One is accepted if no other host can answer. `recover` knows an old one only on a host that `init` or `join` has set up |
+| Old folders | A folder that loses only its last 10 s in a power cut goes unnoticed. One that has gone back and takes over 5 s for a read gets a new head |
+| Copies of the array | `recover` knows an old one only on a host that `init` or `join` has set up |
 | Lost segments | Only a drain mends a broken trail. A durable flush and then a move leave the disk waiting |
 | Plain volumes | A drain only samples the volume. An adopted one without fingerprints that goes back is noticed only in blocks that its owner has served |
 | Frozen hosts | One that is frozen just after reading its fence mark can still send that write |
-| Imports | A raw disk that holds one container and only zeros besides is converted, unless it is named `.raw`. A writer that stalls for a whole import goes unnoticed |
+| Imports | A raw disk that holds one container or compressed stream and only zeros besides is converted, unless it is named `.raw`. A writer that stalls for a whole import goes unnoticed |
 | Snapshots | Proxmox may give a snapshot's name again while a reader waits to reconnect |
 | Upgrades | A clone without a digest that the preview has upgraded is not served, and its release is unchecked. A slow copy of 0.2.0's array in which blocks were only overwritten passes |
 | Recovery | A disk gets the size and image of its manifest if its folder takes over 10 s to open. A mended manifest may revive a withdrawn rollout |
@@ -31,6 +31,6 @@ The models that made and tested the fixes read these gaps in the code. None has 
 ## Others
 
 - A drain that is stuck on a rotten block advises a reopen, which names the damage and mends nothing.
-- An interrupted revert or resize leaves the size in etcd old, and nothing repairs it.
+- An interrupted revert or resize leaves the size in etcd old, and nothing repairs it. A client that is offered that size while the array stalls gets only errors.
 - `status` doesn't show how much of a volume is unchecked. `disk check` does, but doesn't check manifests.
 - A peer that is paused while etcd is full never rejoins.

@@ -28,4 +28,6 @@ scripts! {
     plain_clone_cannot_be_reopened, [], Open("memory to undo");
     power_cut_keeps_given_up_writes, [], Fixed;
     given_up_write_lands_late, [], Fixed;
+    changing_disk_is_not_exported, [], Open("keeps changing while it is read");
+    unopenable_folder_pins_images, [], Open("tell whether disk vm needs image unused");
 }
