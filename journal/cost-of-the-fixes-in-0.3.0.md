@@ -1,6 +1,6 @@
 # What the fixes of 0.3.0 cost
 
-These figures of the storm model have moved by more than the scoreboard allows. None is from real processes.
+These figures of the storm model have moved by more than the scoreboard allows.
 The last column also has [records that count against the pace](records-count-against-the-pace.md), and is the committed one.
 
 | Row | Figure | Before | With the fixes | And the pace |
@@ -40,3 +40,18 @@ These are single runs, so some of this may be chance.
 A sweep also confirms its folder once more, and a takeover confirms a new base.
 
 **Other changes.** Each epoch that logs makes an `.epoch` file, and a file is renamed before it is deleted. In `patch` every disk gets a new epoch, and sweeps the last one's files.
+
+## Single requests, on real processes
+
+fio's NBD engine made random requests of 4 KiB for 3 s, on a cached layered disk of 64 MiB in a lab of three hosts. The machine was a quiet VM with 32 AMD EPYC cores.
+f518cb3a and 4a5eed5e ran in turn, three times each. The figures are requests a second: the median, and the range.
+
+| Load | f518cb3a | With the fixes, in a VM | With `clock_may_stop = false` |
+|---|---|---|---|
+| Reads, one at a time | 8,866 (7,596 to 9,141) | 4,449 (4,083 to 4,840) | 8,324 (8,156 to 9,366) |
+| Reads, 32 at a time | 112,335 (99,568 to 112,796) | 87,107 (84,475 to 91,841) | 114,581 (98,362 to 123,724) |
+| Writes, one at a time | 4,399 (4,375 to 4,445) | 4,046 (4,018 to 4,086) | 3,978 (3,973 to 4,044) |
+| Writes, 32 at a time | 43,826 (35,130 to 46,874) | 34,980 (28,997 to 45,817) | 20,031 (18,420 to 44,211) |
+
+A host in a VM pays a round trip for each read, and bare metal pays nothing. Single writes are 8% slower, and the cause is not traced.
+Deep writes vary too much to say. The last column ran after the middle one in the same lab, so it began with that one's backlog.

@@ -103,9 +103,19 @@ impl Listing {
         }
     }
 
+    /// Whether the listed epoch, or a later one, has begun a reset, a revert or a reopen.
+    fn is_replaced_since(&self, site: &Site, name: &str) -> Result<bool> {
+        let folder = site.volume(self.disks[name]["folder"].as_str().context("no folder is listed")?);
+        let entry = std::fs::read_dir(folder.join("head"))?.next().context("there is no head")??;
+        let head =
+            blockpool_disk::Head::try_from(blockpool_block::HeadName::from(&*entry.file_name().to_string_lossy()))?;
+        let listed = self.disks[name]["epoch"].as_u64().context("no epoch is listed")?;
+        Ok(head.content_since > 1 && u64::from(head.content_since) >= listed)
+    }
+
     /// Reads every byte. A host's cache could hide a loss, so an image or a clean disk is also read on the array.
     pub fn state(&mut self, site: &Site, name: &str) -> Result<State> {
-        let began = Instant::now();
+        let (began, mut has_met_replacement) = (Instant::now(), false);
         loop {
             let kind = self.kind(site, name);
             let on_array = || match kind {
@@ -126,7 +136,10 @@ impl Listing {
             // A disk ends on the array. If its remover was stopped then, etcd learns of that only from this read (S7).
             if read.is_err() && matches!(kind, Kind::Disk { .. }) {
                 let later = Listing::of(site)?;
-                if !later.kind(site, name).is_listed() {
+                // A host may finish a stopped reopen or reset just now, which fails the readers from before (D16).
+                if !later.kind(site, name).is_listed()
+                    || self.is_replaced_since(site, name)? && !std::mem::replace(&mut has_met_replacement, true)
+                {
                     *self = later;
                     continue;
                 }
