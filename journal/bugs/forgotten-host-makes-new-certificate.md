@@ -1,0 +1,7 @@
+# forgotten-host-makes-new-certificate
+
+**Found** by a model, as tester caveats. A forgotten host keeps the secret of the authority. With an old backup of the array it makes a valid certificate that `ca list` doesn't show.
+
+**Cause,** at f518cb3a. Every host has the one secret that unseals the authority (crates/cluster/src/tls/vault.rs). `revoke_host` in commands/certificates.rs changes neither. The gate (tls/gate.rs) admits every signed certificate that is not listed as revoked.
+
+**Open,** and untried. The script of this name shows it.

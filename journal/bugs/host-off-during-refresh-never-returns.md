@@ -1,0 +1,8 @@
+# host-off-during-refresh-never-returns
+
+**Found** by a model, as tester site. A host that is off while etcd's three hosts are replaced never finds etcd again. `join` with a new token hangs there too.
+
+**Cause,** at f518cb3a. Only the keeper's census updates `endpoints.json`, and that needs a member that it knows.
+`join` in `crates/blockpool/src/setup/join.rs` has the right endpoints in the invitation, but doesn't save them for a machine that is set up.
+
+**Open,** and untried. The script of this name shows it.
