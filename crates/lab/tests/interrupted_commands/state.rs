@@ -106,9 +106,9 @@ impl Listing {
     /// Whether the listed epoch, or a later one, has begun a reset, a revert or a reopen.
     fn is_replaced_since(&self, site: &Site, name: &str) -> Result<bool> {
         let folder = site.volume(self.disks[name]["folder"].as_str().context("no folder is listed")?);
-        let entry = std::fs::read_dir(folder.join("head"))?.next().context("there is no head")??;
-        let head =
-            blockpool_disk::Head::try_from(blockpool_block::HeadName::from(&*entry.file_name().to_string_lossy()))?;
+        let names = std::fs::read_dir(folder.join("head"))?.flatten().map(|entry| entry.file_name());
+        let mut heads = names.filter_map(|name| blockpool_block::HeadName::from(name.to_str()?).try_into().ok());
+        let head: blockpool_disk::Head = heads.next().context("there is no head")?;
         let listed = self.disks[name]["epoch"].as_u64().context("no epoch is listed")?;
         Ok(head.content_since > 1 && u64::from(head.content_since) >= listed)
     }
