@@ -85,3 +85,4 @@ interrupted-forget-revokes-host-later got the stricter lines that the reviewer p
 Two changes came later. The tests of `unfenced.rs` with backlogs now wait for their disks' fingerprints before the fault, since fingerprinting has its turn even during a drain, and its read then hung before any write.
 long-zeroing-restarts-at-each-move and release-reads-holes-between-blocks judge how long something takes, so they run alone. Their limits are unchanged.
 `interrupted_commands` reads a disk once more if the first read failed, and the head shows that a stopped reopen or reset has landed since the listing. Such a reader must now fail (D16).
+`a_disk_is_released_grown_and_adopted` on NFS adds `--reuse-name` where it adopts another file under a released name, which is otherwise refused now.

@@ -34,7 +34,7 @@ pub struct AttachOptions {
 }
 
 /// A token that the caller has noted. It is never sent with another `seen`, which could revive it after its end. So the
-/// attach fails with [`CommandError::Overtaken`] if that is no longer the [`Head::attachments_since`].
+/// attach fails with [`CommandError::Overtaken`] if that is no longer the head's `attachments_since`.
 #[derive(Clone, Copy, Debug)]
 pub struct Planned {
     pub token: Token,

@@ -71,7 +71,8 @@ fn a_disk_is_released_grown_and_adopted() {
     let restored = random_bytes(4, 6 * MIB);
     fs::write(site.on_server("restored"), &restored).unwrap();
     fs::rename(site.on_server("restored"), site.on_server("vm")).unwrap();
-    site.ok("disk adopt vm");
+    assert!(site.fails("disk adopt vm").contains("--reuse-name"));
+    site.ok("disk adopt vm --reuse-name");
     site.assert_serves(2, "vm", &restored);
     let content = write_through_every_host(&site, "vm", 6 * MIB, 5);
     site.assert_holds(0, "vm", &content);
