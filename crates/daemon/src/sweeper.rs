@@ -63,7 +63,9 @@ impl Sweeper {
             let roster = members.borrow_and_update().clone();
             let (abandoned, closed) = if self.is_first(&roster) {
                 let Ok((disks, members)) = self.look().await else { continue };
-                neglected(disks, &members, roster.cell)
+                let (abandoned, closed) = neglected(disks, &members, roster.cell);
+                let Ok(closed) = self.without_half_made(closed).await else { continue };
+                (abandoned, closed)
             } else {
                 self.stranded.send_replace(Stranded::new());
                 Default::default()
@@ -91,6 +93,16 @@ impl Sweeper {
         let named = entries.into_iter().filter_map(|entry| Some((entry.name, *counts.get(&entry.id.host)?)));
         self.stranded.send_replace(named.collect());
         Ok((disks, members))
+    }
+
+    /// Should etcd be lost, only its first head shows that no guest has used a half-made disk.
+    async fn without_half_made(&self, mut disks: Disks) -> Result<Disks, EtcdError> {
+        let is_new = |head: &Head| head.epoch.number == 1;
+        if disks.iter().any(|(_, head)| is_new(head)) {
+            let made = Set::from_iter(self.etcd.disks().await?.into_iter().map(|disk| disk.id));
+            disks.retain(|(disk, head)| !is_new(head) || made.contains(disk));
+        }
+        Ok(disks)
     }
 
     /// Never ends.

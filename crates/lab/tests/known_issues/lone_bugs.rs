@@ -32,6 +32,7 @@ scripts! {
     adoption_takes_snapshots_image, [], Fixed;
     array_crash_empties_released_volume, [Fuse], Fixed;
     array_crash_publishes_hollow_image, [Fuse], Fixed;
+    sweeper_tidies_half_made_disk, [], Fixed;
     slow_array_keeps_new_host_out, [Fuse], Fixed;
     partial_write_holds_up_later_writes, [Fuse], Open("a write of a whole block has waited for 20");
     reset_leaves_half_a_sector, [], Fixed;
