@@ -23,7 +23,6 @@ The models that made and tested the fixes read these gaps in the code. None has 
 | Plain volumes | A drain only samples the volume. An adopted one without fingerprints that goes back is noticed only in blocks that its owner has served |
 | Frozen hosts | One that is frozen just after reading its fence mark can still send that write |
 | Imports | A raw disk that holds one container or compressed stream and only zeros besides is converted, unless it is named `.raw`. A writer that stalls for a whole import goes unnoticed |
-| Snapshots | Proxmox may give a snapshot's name again while a reader waits to reconnect |
 | Upgrades | A clone without a digest that the preview has upgraded is not served, and its release is unchecked. A slow copy of 0.2.0's array in which blocks were only overwritten passes |
 | Recovery | A disk gets the size and image of its manifest if its folder takes over 10 s to open. A mended manifest may revive a withdrawn rollout |
 | Restores | A restored qcow2 overlay doesn't bring back a deleted image that it rests on |

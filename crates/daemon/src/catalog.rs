@@ -240,8 +240,14 @@ impl Catalog {
         let unknown = || format!("disk {name} has no snapshot {asked:?}; see `blockpool disk snapshots {name}`");
         let &Snapshot { position, size_bytes, ref origin, .. } = description.snapshot(asked).ok_or_else(unknown)?;
         origin.iter().try_for_each(|image| self.check_index(name, image))?;
-        let export =
-            blockpool_disk::Export { disk: *id, head, token: None, snapshot: Some(position), guessed_size: None };
+        let export = blockpool_disk::Export {
+            disk: *id,
+            head,
+            token: None,
+            snapshot: Some(position),
+            guessed_size: None,
+            is_outdated: false,
+        };
         let volumes = origin.iter().map(|image| image.volume.clone()).collect();
         let opened = self.for_reading(name.clone(), Export::Disk(Box::new(export)), volumes);
         let info = ExportInfo { size_bytes, read_only: true, multi_conn: true };
@@ -270,6 +276,7 @@ impl Catalog {
             token,
             snapshot: None,
             guessed_size: None,
+            is_outdated: false,
         }));
         Ok((info, Opened { access, ..self.for_reading(name, export, volumes) }))
     }

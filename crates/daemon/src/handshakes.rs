@@ -9,7 +9,7 @@ use super::catalog::{Catalog, RETRY_PAUSE};
 use super::home_locks::HomeLocks;
 use super::mailbox::{Event, Mailbox};
 use super::opened::Opened;
-use super::users::{Note, Process, Stage, Users};
+use super::users::{Note, Process, Reading, Stage, Users};
 use blockpool_array::Array;
 use blockpool_block::{DiskId, Incarnation};
 use blockpool_cluster::links::{self, Answer, Caller, Question, TokenUser};
@@ -19,6 +19,7 @@ use blockpool_disk::{Command, CommandError};
 use blockpool_nbd::{DirtyBitmap, ExportInfo, Exports, Handshake, Outcome, Tls};
 use rustls::ServerConfig;
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -41,6 +42,8 @@ pub struct Handshakes {
     pub users: Users,
     /// That of the client which this copy serves.
     pub process: Option<Process>,
+    /// The same, over TCP.
+    pub machine: Option<IpAddr>,
     pub heard: Heard,
     /// Told when an operator asks the host to leave.
     pub evacuation: Arc<Notify>,
@@ -195,6 +198,7 @@ impl Handshakes {
         heard: Heard,
         tls: Option<Arc<ServerConfig>>,
     ) -> io::Result<()> {
+        self.machine = Some(socket.peer_addr()?.ip());
         socket.set_nodelay(true)?;
         blockpool_nbd::keep_alive(&socket)?;
         let Some(tls) = tls else { return self.greet_client(socket, heard).await };
@@ -235,7 +239,16 @@ impl Handshakes {
                 opened.home_lock = opened.home_lock.map(|lock| lock.until(self.catalog.clone().until_ended(disk)));
             }
             let (home, size_bytes) = (opened.home().cloned(), info.size_bytes);
-            let mut note = Note { process, export: name.into(), disk, token, home, size_bytes };
+            let reading = opened.content_read().map(|content| Reading { content, machine: self.machine });
+            let mut note = Note { process, export: name.into(), disk, token, home, size_bytes, reading };
+            // It is not refused, since only its own hang-up shows that it will open the name anew (D16).
+            if let Some(earlier) = self.users.outdated_reading(&note) {
+                let why =
+                    format!("{name:?} has other content than its reader had, which gets errors until it hangs up");
+                self.catalog.log_refusal(&opened.name, why);
+                opened.fail_all_requests();
+                (info.size_bytes, note) = (earlier.size_bytes, earlier);
+            }
             // QEMU keeps the size that it had when it connects again, and aborts if it is then offered less.
             if let Some(Some(guess)) = opened.guessed_size()
                 && let Some(before) = self.users.size_known_to(&note)

@@ -122,6 +122,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
         home_locks,
         users,
         process: None,
+        machine: None,
         heard: Default::default(),
         evacuation: evacuation.clone(),
         background: Handle::current(),

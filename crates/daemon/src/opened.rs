@@ -3,7 +3,7 @@
 use super::access::{Access, Transport};
 use super::activity::Meter;
 use super::home_locks::HomeLock;
-use super::users::Visit;
+use super::users::{Content, Visit};
 use blockpool_block::{DiskId, Volume, VolumeName};
 use blockpool_disk::Aspect;
 use blockpool_host::Export;
@@ -44,6 +44,18 @@ impl Opened {
 
     pub fn disk(&self) -> Option<DiskId> {
         if let Export::Disk(export) = &self.export { Some(export.disk) } else { None }
+    }
+
+    /// None for an image, and for a client with a token.
+    pub fn content_read(&self) -> Option<Content> {
+        let (Export::Disk(export), Access::ReadOnly) = (&self.export, self.access) else { return None };
+        Some(export.snapshot.map_or(Content::Since(export.head.content_since), Content::Snapshot))
+    }
+
+    pub fn fail_all_requests(&mut self) {
+        if let Export::Disk(export) = &mut self.export {
+            (export.is_outdated, export.guessed_size) = (true, None);
+        }
     }
 
     /// A home volume has its disk's identity.

@@ -27,6 +27,7 @@ pub fn negotiated(disk: u64, access: Access, via: Transport) -> Negotiated<Opene
         token: access.token(),
         snapshot: None,
         guessed_size: None,
+        is_outdated: false,
     };
     let (export, volumes) = (Export::Disk(Box::new(export)), Vec::new());
     let export = Opened {

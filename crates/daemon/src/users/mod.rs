@@ -6,7 +6,7 @@
 mod notebook;
 mod process;
 
-pub use notebook::Note;
+pub use notebook::{Content, Note, Reading};
 pub use process::Process;
 
 use blockpool_block::{DiskId, Map, Token, Volume};
@@ -95,10 +95,27 @@ impl Users {
             .max()
     }
 
+    /// What this reader had under the same name before a daemon ended its connection, if that was other content.
+    pub fn outdated_reading(&self, note: &Note) -> Option<Note> {
+        let now = note.reading?;
+        let differs = |it: &Note| {
+            (it.process, &it.export) == (note.process, &note.export)
+                && it.reading.is_some_and(|then| then.machine == now.machine && (it.disk, then) != (note.disk, now))
+        };
+        self.state().users.values().find(|it| it.is_awaited && differs(&it.note)).map(|it| it.note.clone())
+    }
+
     /// For a token that may have had a client of which there is no note.
     pub async fn presume(&self, disk: DiskId, token: Token) {
-        let note =
-            Note { process: None, export: format!("@{token}"), disk, token: Some(token), home: None, size_bytes: 0 };
+        let note = Note {
+            process: None,
+            export: format!("@{token}"),
+            disk,
+            token: Some(token),
+            home: None,
+            size_bytes: 0,
+            reading: None,
+        };
         if let Ok(mut visit) = self.admit(note).await {
             visit.stage = Stage::Connected;
         }
@@ -154,7 +171,9 @@ impl State {
     /// Gives the note's number.
     fn enter(&mut self, note: &Note) -> Result<u64, String> {
         let is_same_asker = |it: &User| (it.note.process, &it.note.export) == (note.process, &note.export);
-        let is_same = |it: &User| is_same_asker(it) && (it.note.disk, it.note.token) == (note.disk, note.token);
+        let is_same = |it: &User| {
+            is_same_asker(it) && (it.note.disk, it.note.token, it.note.reading) == (note.disk, note.token, note.reading)
+        };
         let known = self.users.iter().find(|(_, it)| is_same(it)).map(|(number, _)| *number);
         let is_outdated = |it: &User| is_same_asker(it) && it.visits == 0 && it.note.token != note.token;
         if let Some(Process { pid, .. }) = note.process

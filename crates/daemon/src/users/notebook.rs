@@ -2,9 +2,11 @@
 
 use super::process::Process;
 use blockpool_block::{DiskId, Token, Volume};
+use blockpool_store::Position;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, DirBuilder};
 use std::io;
+use std::net::IpAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
@@ -21,6 +23,23 @@ pub struct Note {
     pub token: Option<Token>,
     pub home: Option<Volume>,
     pub size_bytes: u64,
+    /// None for a client with a token, since that ends with the content.
+    pub reading: Option<Reading>,
+}
+
+/// What a client without a token reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reading {
+    pub content: Content,
+    /// Over TCP, this is all that tells readers apart.
+    pub machine: Option<IpAddr>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    /// The disk itself, with this [`blockpool_disk::Head::content_since`].
+    Since(u32),
+    Snapshot(Position),
 }
 
 enum Job {

@@ -24,7 +24,8 @@ pub(crate) struct ImageRead {
     pub range: BlockRange,
 }
 
-pub(crate) fn connect(disk: &Disk, id: ConnectionId, Export { head, token, snapshot, guessed_size, .. }: Export) {
+pub(crate) fn connect(disk: &Disk, id: ConnectionId, export: Export) {
+    let Export { head, token, snapshot, guessed_size, is_outdated, .. } = export;
     disk.learn(&head);
     disk.change(|state| {
         let attachments = state.head().expect("a head has just been learnt").attachments;
@@ -48,10 +49,11 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, Export { head, token, snaps
             state.boot = Boot::Begun { at: disk.io.now(), epoch: head.epoch };
         }
         let access = token.map_or(Access::ReadOnly, |token| Access::Token(token, standing));
-        let snapshot = snapshot.map(|position| SnapshotReader { position, views: Default::default() }.into());
+        let snapshot = snapshot
+            .filter(|_| !is_outdated)
+            .map(|position| SnapshotReader { position, views: Default::default() }.into());
         let (writes, tasks) = Default::default();
-        let is_outdated = state.head().is_some_and(|newest| newest.content_since > head.content_since);
-        let premise = if is_outdated {
+        let premise = if is_outdated || state.head().is_some_and(|newest| newest.content_since > head.content_since) {
             Premise::Broken
         } else {
             Premise::Holds { content_since: head.content_since, is_size_known: guessed_size.is_none() }

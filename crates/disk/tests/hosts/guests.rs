@@ -106,13 +106,27 @@ impl Rig {
     /// As a handshake does that has waited in vain for the description.
     pub fn connect_by_guess(&mut self, host: usize, disk: DiskId, token: Option<Token>, size_bytes: u64) -> Client {
         let (connection, head) = (ConnectionId(self.serial()), self.etcd[&disk].head.clone());
-        let export = Export { disk, head, token, snapshot: None, guessed_size: Some(size_bytes..=size_bytes) };
+        let export = Export {
+            disk,
+            head,
+            token,
+            snapshot: None,
+            guessed_size: Some(size_bytes..=size_bytes),
+            is_outdated: false,
+        };
         self.give(host, self.now, move |disks| disks.handle_connect(connection, export));
         Client { host, connection }
     }
 
     fn open(&mut self, Client { host, connection }: Client, disk: DiskId, token: Option<Token>) {
-        let export = Export { disk, head: self.etcd[&disk].head.clone(), token, snapshot: None, guessed_size: None };
+        let export = Export {
+            disk,
+            head: self.etcd[&disk].head.clone(),
+            token,
+            snapshot: None,
+            guessed_size: None,
+            is_outdated: false,
+        };
         self.give(host, self.now, move |disks| disks.handle_connect(connection, export));
     }
 

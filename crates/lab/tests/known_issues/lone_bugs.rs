@@ -55,7 +55,7 @@ scripts! {
     #[ignore = "needs the programs of the preview"]
     previews_snapshot_is_called_damaged, [], Open("a sound snapshot of the preview's array is");
     raw_disk_is_imported_decompressed, [], Fixed;
-    reader_reconnects_across_revert, [], Open("with no error, the reader has got one half");
+    reader_reconnects_across_revert, [], Fixed;
     start_beside_silent_host_leaves_no_visit, [], Fixed;
     unchecked_copy_stays_the_array, [], Open("no host has crashed; the durable flush");
     #[ignore = "needs the programs of 0.2.0"]

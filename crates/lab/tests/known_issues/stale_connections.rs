@@ -12,4 +12,5 @@ scripts! {
     interrupted_revert_offers_old_size, [], Fixed;
     restored_etcd_crashes_grown_vm, [], Fixed;
     released_volume_stays_locked, [], Fixed;
+    readers_reconnect_to_other_content, [], Fixed;
 }

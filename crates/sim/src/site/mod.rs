@@ -335,8 +335,14 @@ impl<A> Site<A> {
     }
 
     pub fn connect(&mut self, to: Incarnation, disk: DiskId, connection: ConnectionId, head: Head) {
-        let export =
-            blockpool_disk::Export { disk, head, token: Some(Token(connection.0)), snapshot: None, guessed_size: None };
+        let export = blockpool_disk::Export {
+            disk,
+            head,
+            token: Some(Token(connection.0)),
+            snapshot: None,
+            guessed_size: None,
+            is_outdated: false,
+        };
         self.tell(to, Input::Connect { connection, export: Export::Disk(Box::new(export)) });
     }
 

@@ -50,8 +50,14 @@ impl World {
     pub fn connect(&mut self, guest: usize) -> Option<ConnectionId> {
         let Guest { subject, host, role, ref head, .. } = self.guests[guest];
         let (subject, host) = (&self.subjects[subject], self.nodes[host].id);
-        let export =
-            Export { disk: subject.id, head: head.clone(), token: role.token(), snapshot: None, guessed_size: None };
+        let export = Export {
+            disk: subject.id,
+            head: head.clone(),
+            token: role.token(),
+            snapshot: None,
+            guessed_size: None,
+            is_outdated: false,
+        };
         self.process(host)?;
         let connection = ConnectionId(self.serial());
         self.trace(|| format!("guest {guest} opens {connection:?}"));
