@@ -9,7 +9,7 @@ use crate::file::{File, FileId, Kind};
 use crate::files::Files;
 use crate::io::{Io, Purpose};
 use crate::map::PageCache;
-use crate::position::{Epoch, FIRST_RESCUE_NUMBER, Position};
+use crate::position::{Epoch, FIRST_RESCUE_NUMBER, FIRST_SPARE_NUMBER, Position};
 use crate::rescued;
 use crate::view::View;
 use blockpool_block::{DiskId, FileName, Folder};
@@ -82,6 +82,7 @@ pub async fn find_end(
     let is_history = |log: FileId| match log.number {
         // An earlier epoch's batches are states of the disk too. Its rescue files may hold writes that never committed.
         ..FIRST_RESCUE_NUMBER => log.epoch == epoch || log <= FileId::of(base),
+        FIRST_SPARE_NUMBER.. => false,
         _ => log.epoch == epoch && rescue.is_none_or(|whole| FileId::of(whole) == log),
     };
     let (mut logs, mut proven) = (Vec::new(), BTreeSet::from([base]));

@@ -4,7 +4,7 @@ use crate::error::{Error, Result};
 use crate::file::{FileId, Kind};
 use crate::files::{Files, Sample, Write, padding, side_by_side};
 use crate::io::Io;
-use crate::position::{Epoch, FIRST_RESCUE_NUMBER};
+use crate::position::{Epoch, FIRST_RESCUE_NUMBER, FIRST_SPARE_NUMBER};
 use crate::settings::Settings;
 use blockpool_block::{BLOCK_BYTES, Payload};
 use std::ops::Range;
@@ -16,6 +16,9 @@ const BUFFERED_WRITES: usize = 8;
 
 /// Each holder's rescue has this many numbers of its own.
 const RESCUE_NUMBERS: u32 = 1 << 20;
+/// A peer can write this many spare copies in one epoch, and each has this many numbers.
+const SPARES: u32 = 1 << 12;
+const SPARE_NUMBERS: u32 = 1 << 12;
 
 /// Gives out an epoch's file numbers, each once. Clones share them.
 #[derive(Clone)]
@@ -33,6 +36,13 @@ impl Numbers {
     pub fn for_rescue(epoch: Epoch, holder: u8) -> Numbers {
         let first = FIRST_RESCUE_NUMBER + u32::from(holder) * RESCUE_NUMBERS;
         Numbers { epoch, next: Arc::new(first.into()), all: first..first.saturating_add(RESCUE_NUMBERS) }
+    }
+
+    /// None if there are no numbers left for it.
+    pub fn for_spare(epoch: Epoch, holder: u8, serial: u32) -> Option<Numbers> {
+        let index = (serial < SPARES).then(|| u32::from(holder) * SPARES + serial)?;
+        let first = FIRST_SPARE_NUMBER.checked_add(index * SPARE_NUMBERS)?;
+        Some(Numbers { epoch, next: Arc::new(first.into()), all: first..first.saturating_add(SPARE_NUMBERS) })
     }
 
     /// Every file so far has a lower number.

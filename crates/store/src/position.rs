@@ -26,6 +26,8 @@ pub struct Position {
 
 /// An epoch's files are numbered from 0. The numbers from here on are those of its rescue files.
 pub(crate) const FIRST_RESCUE_NUMBER: u32 = 0xf000_0000;
+/// The rescue files from here on are spare copies, which stand in for no holder.
+pub(crate) const FIRST_SPARE_NUMBER: u32 = 0xf800_0000;
 
 impl Position {
     pub const BYTES: usize = 32;
@@ -39,6 +41,11 @@ impl Position {
 
     pub fn is_rescue(&self) -> bool {
         self.segment >= FIRST_RESCUE_NUMBER
+    }
+
+    /// Whether it is the rescue of a peer that was not sealed, and so may have taken more writes since.
+    pub fn is_spare(&self) -> bool {
+        self.segment >= FIRST_SPARE_NUMBER
     }
 
     pub fn to_bytes(&self) -> [u8; Position::BYTES] {

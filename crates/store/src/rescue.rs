@@ -29,11 +29,22 @@ pub async fn rescue(
     log: &Cut,
     settings: Settings,
 ) -> Result<Position> {
+    write_log(io, disk, Numbers::for_rescue(epoch, holder), mark, log, settings).await
+}
+
+pub(crate) async fn write_log(
+    io: &impl Io,
+    disk: DiskId,
+    numbers: Numbers,
+    mark: Position,
+    log: &Cut,
+    settings: Settings,
+) -> Result<Position> {
+    let epoch = numbers.epoch;
     if mark.epoch.number >= epoch.number && (mark.epoch != epoch || mark.is_rescue()) {
         return Error::refused("the mark is no position that this epoch's log can have");
     }
     let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Logging };
-    let numbers = Numbers::for_rescue(epoch, holder);
     let file = numbers.take(Kind::Log)?;
 
     let output = Output::new(files, &numbers, settings);

@@ -9,7 +9,7 @@ use crate::files::{Files, Freshness, READ_BYTES, Write, padding};
 use crate::header::Body;
 use crate::io::{Io, Purpose};
 use crate::map::{PageCache, Source};
-use crate::position::{Epoch, FIRST_RESCUE_NUMBER, Position};
+use crate::position::{Epoch, FIRST_RESCUE_NUMBER, FIRST_SPARE_NUMBER, Position};
 use crate::settings::Settings;
 use crate::view::View;
 use blockpool_block::{DiskId, Folder, Payload};
@@ -61,12 +61,17 @@ pub(crate) async fn choose(files: Files<'_, impl Io>, epoch: Epoch, listed: &BTr
     let whole = all_whole(files, epoch, listed).await?;
     let has_rivals = whole.len() > 1;
     for (batch, view) in whole.iter().filter(|_| has_rivals) {
-        let Body::Rescue(rescued) = &batch.header.body else { continue };
-        if are_sound(files, view, Vec::from_iter(rescued.layer.clone().map(Source::Layer))).await {
+        if is_sound(files, batch, view).await {
             return Ok(Some(Choice { position: batch.position, has_damaged_rivals: false }));
         }
     }
     Ok(whole.first().map(|(batch, _)| Choice { position: batch.position, has_damaged_rivals: has_rivals }))
+}
+
+/// Whether it is a rescue, and all its own blocks can be read.
+pub(crate) async fn is_sound(files: Files<'_, impl Io>, batch: &Batch, view: &View) -> bool {
+    let Body::Rescue(rescued) = &batch.header.body else { return false };
+    are_sound(files, view, Vec::from_iter(rescued.layer.clone().map(Source::Layer))).await
 }
 
 /// The greatest first. One that can't be read is an error only if no other is whole.
@@ -80,7 +85,7 @@ async fn all_whole(files: Files<'_, impl Io>, epoch: Epoch, listed: &BTreeSet<Fi
     failure.filter(|_| whole.is_empty()).map_or(Ok(whole), Err)
 }
 
-async fn open_whole(files: Files<'_, impl Io>, file: File) -> Result<Option<(Batch, View)>> {
+pub(crate) async fn open_whole(files: Files<'_, impl Io>, file: File) -> Result<Option<(Batch, View)>> {
     let positions = match file {
         File::Header(position) => vec![position],
         File::Numbered(log) if log.kind == Kind::Log => batch::find_all(files, log, 0).await?,
@@ -138,7 +143,8 @@ fn rescue_files(listed: &BTreeSet<File>, epoch: Epoch) -> impl DoubleEndedIterat
 }
 
 fn is_rescue_of(file: FileId, epoch: Epoch) -> bool {
-    file.number >= FIRST_RESCUE_NUMBER && (file.epoch == epoch || planted!(OldRescueStandsIn))
+    (FIRST_RESCUE_NUMBER..FIRST_SPARE_NUMBER).contains(&file.number)
+        && (file.epoch == epoch || planted!(OldRescueStandsIn))
 }
 
 fn folder_of<I>(io: &I, disk: DiskId) -> Files<'_, I> {

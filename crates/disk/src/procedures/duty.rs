@@ -12,8 +12,9 @@ use blockpool_block::{Standing, Time};
 use blockpool_store::Epoch;
 use std::time::Duration;
 
-/// A sealed log that nobody has taken for this long is written to the array, so that a power cut doesn't lose it.
-const RESCUE_AFTER: Duration = Duration::from_secs(10);
+/// An owner or a taker gets this long beyond the interval. Then any holder writes the log to the array, which leaves it
+/// 3 s before the oldest write is 10 s old (P35).
+const GRACE: Duration = Duration::from_secs(2);
 /// While writes wait for a handover, in case the news of it was lost.
 const LOOK_FOR_HANDOVER: Duration = Duration::from_millis(500);
 /// While a log's owner is long silent. It may be alive, and have stopped its heartbeats since it has other peers now.
@@ -132,6 +133,16 @@ pub(crate) fn next_rescue(disk: &Disk, state: &State) -> Option<(Time, Epoch)> {
     }
     let mirrors = long_unheard(disk, state).filter(|(_, mirror)| !mirror.log.is_empty());
     let sealed = state.sealed.iter().filter(|(_, it)| !it.pieces.is_empty() && matches!(it.rescue, Rescue::NotBegun));
-    let sealed = sealed.map(|(epoch, it)| (it.sealed_at + RESCUE_AFTER, *epoch));
+    let sealed = sealed.map(|(epoch, it)| (overdue_at(disk, it.oldest_write).max(it.sealed_at + GRACE), *epoch));
     mirrors.map(|(epoch, _)| (Time::default(), *epoch)).chain(sealed).max_by_key(|(_, epoch)| *epoch)
+}
+
+/// The logs of silent owners, and when each needs a spare copy (S16).
+pub(crate) fn spares_due(disk: &Disk, state: &State) -> impl Iterator<Item = (Time, Epoch)> {
+    let unheard = state.mirrors.iter().filter(|(_, it)| disk.accounts.borrow().silence(it.owner).has_begun);
+    unheard.filter_map(|(epoch, it)| Some((overdue_at(disk, it.unspared_since()?), *epoch)))
+}
+
+fn overdue_at(disk: &Disk, oldest_write: Time) -> Time {
+    oldest_write + disk.config.log_interval + GRACE
 }

@@ -20,6 +20,7 @@ pub(crate) mod requests;
 pub(crate) mod rescue;
 mod room;
 pub(crate) mod snapshots;
+mod spare;
 pub(crate) mod steward;
 pub(crate) mod stored;
 mod strays;

@@ -12,8 +12,8 @@ use crate::state::lease::LEASE_GIVEN;
 use crate::state::mirror::Mirror;
 use blockpool_block::{FileName, FolderOp};
 use blockpool_store::{
-    End, Error, Io, Position, Report, Salvage, View, all_files, check, find_end, is_tail_sound, keep_rescues,
-    undo_deletes,
+    End, Error, Io, Position, Report, Salvage, View, all_files, check, extend_by_spare, find_end, is_tail_sound,
+    keep_rescues, undo_deletes,
 };
 use std::time::Duration;
 
@@ -96,9 +96,12 @@ async fn examine(
             (failure, _) => failure,
         };
     }
-    let end = end?;
+    let mut end = end?;
     // After a power cut thousands of disks are reopened, so only one that shows damage is read whole (D13).
     let is_suspect = is_salvaged || witnessed.is_some() || end.lost.is_some() || !is_tail_sound(array, &end.view).await;
+    if witnessed.is_none() && end.lost.is_none() {
+        end.view = extend_by_spare(array, end.view, head.epoch).await?;
+    }
     let report = if is_suspect { check(array, &end.view).await? } else { Report::default() };
     Ok((end, report))
 }

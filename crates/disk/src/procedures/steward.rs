@@ -3,7 +3,7 @@
 use super::duty::{Duty, next_duty, next_rescue, next_resignation};
 use super::takeover::take_over;
 use super::witness::{look, read_head};
-use super::{array, logging, rescue};
+use super::{array, logging, rescue, spare};
 use crate::interface::command::{CommandError, Trouble};
 use crate::interface::head::{Head, Tenure};
 use crate::interface::message::Message;
@@ -31,7 +31,8 @@ pub(crate) async fn order(disk: &Disk, aim: Aim) -> Result<Head, CommandError> {
 
 /// Lasts for as long as the host has anything to do with the disk.
 pub(crate) async fn run(disk: Disk) {
-    let duties = race(race(change_heads(&disk), resign(&disk)), race(start_late_owners(&disk), rescue_orphans(&disk)));
+    let orphans = race(rescue_orphans(&disk), spare::run(&disk));
+    let duties = race(race(change_heads(&disk), resign(&disk)), race(start_late_owners(&disk), orphans));
     race(race(duties, close_files(&disk)), race(review_troubles(&disk), wait_until_unused(&disk))).await;
     disk.agenda.borrow_mut().retired.push(disk.id());
     let home = disk.state().last_view.take().and_then(|view| view.description().home.clone());

@@ -158,6 +158,11 @@ impl Log {
         self.cuts.iter().map(|cut| cut.charge.entries()).sum()
     }
 
+    /// A later one replaces an earlier one.
+    pub fn writes(&self) -> impl Iterator<Item = (BlockRange, &Pinned)> {
+        self.cuts.iter().flat_map(Cut::entries)
+    }
+
     pub fn oldest(&self) -> Option<&Cut> {
         self.cuts.front()
     }

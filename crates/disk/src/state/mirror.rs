@@ -1,11 +1,11 @@
 //! The logs that a host holds without serving them: a peer's (S1), and sealed ones (S5).
 
-use super::log::{Log, Piece, Unheld};
+use super::log::{Log, Piece, Unheld, to_store};
 use super::shared::Shared;
 use crate::interface::message::{Holding, LogId, Writes};
 use crate::runtime::io::Task;
 use blockpool_block::{Incarnation, Time};
-use blockpool_store::Position;
+use blockpool_store::{Position, Spare};
 use std::time::Duration;
 
 /// A sealed holder leaves a taker this long to show progress, before it takes over itself (D7).
@@ -23,12 +23,15 @@ pub(crate) struct Mirror {
     /// It holds every piece up to this one, and no other.
     through: u64,
     pub log: Log,
+    /// How many spare copies it has begun, and the last piece of the newest that it has ended (S16).
+    spares: u32,
+    spared_through: u64,
 }
 
 impl Mirror {
     pub fn open(shared: &Shared, id: LogId, owner: Incarnation, (mark, rank): (Position, u8)) -> Mirror {
         let term = shared.accounts.borrow_mut().open(&shared.io, owner, id);
-        Mirror { id, owner, rank, term, mark, through: 0, log: Log::default() }
+        Mirror { id, owner, rank, term, mark, through: 0, log: Log::default(), spares: 0, spared_through: 0 }
     }
 
     pub fn mark(&self) -> Position {
@@ -71,6 +74,21 @@ impl Mirror {
             self.mark = position;
             self.log.forget(through);
         }
+    }
+
+    /// When its oldest write came, unless a spare copy has all its writes.
+    pub fn unspared_since(&self) -> Option<Time> {
+        self.log.oldest().filter(|_| self.spared_through < self.through).map(|cut| cut.since)
+    }
+
+    pub fn begin_spare(&mut self) -> Spare {
+        let (serial, log) = (self.spares, to_store(self.through, self.log.writes()));
+        self.spares = serial.saturating_add(1);
+        Spare { epoch: self.id.epoch, holder: self.rank, serial, mark: self.mark, log }
+    }
+
+    pub fn end_spare(&mut self, spare: &Spare) {
+        self.spared_through = spare.log.sequence;
     }
 
     pub fn seal(self, shared: &Shared) -> Sealed {

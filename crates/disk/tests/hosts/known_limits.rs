@@ -86,23 +86,3 @@ fn hosts_end_without_etcd_on_a_full_array_and_leave_a_disk_that_needs_no_reopen(
     assert!(rig.outlives_power_cut_and_reopen(disk, 20));
     assert!(rig.left.len() == 2 && rig.outlives_power_cut(disk, 20), "the disk waits for a reopen");
 }
-
-/// P35.
-#[test]
-#[should_panic(expected = "the peer has yet to rescue the write")]
-fn a_write_is_on_the_array_in_ten_seconds_although_etcd_is_down_and_its_owner_dies() {
-    let mut rig = Rig::of(3);
-    let disk = rig.create();
-    let client = rig.attach(0, disk);
-    rig.write(client, 0, 1);
-    rig.run(20);
-    rig.faults.etcd_calls_left = Some(0);
-    rig.write(client, 1, 1);
-    rig.run(2);
-    rig.hosts[0] = None;
-    rig.run(8);
-    let in_time = rig.outlives_power_cut_and_reopen(disk, 2);
-    rig.run(20);
-    assert!(rig.outlives_power_cut_and_reopen(disk, 2));
-    assert!(in_time, "the peer has yet to rescue the write");
-}

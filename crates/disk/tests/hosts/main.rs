@@ -16,6 +16,7 @@ mod known_limits;
 mod lost_path;
 mod membership;
 mod moves;
+mod orphans;
 mod own_reads;
 mod rollbacks;
 mod shutdown;

@@ -43,8 +43,8 @@ scripts! {
     adopted_layered_disk_never_regains_manifest, [], Open("the drain succeeded without writing the");
     arriving_file_is_adopted_short, [], Fixed;
     held_back_lun_returns_with_old_size, [LoopDevices], Fixed;
-    #[ignore = "depends on the clock, so CI has it in virtual time: see known_limits.rs"]
-    orphaned_log_outlasts_ten_seconds, [], Open("5 s before the power cut, and that the");
+    #[ignore = "depends on the clock, so CI has it in virtual time: see orphans.rs"]
+    orphaned_log_outlasts_ten_seconds, [], Fixed;
     refused_reset_discards_disk, [], Fixed;
     write_past_end_stops_logging, [], Fixed;
     hung_files_stop_guest_at_takeover, [Fuse], Fixed;
