@@ -8,6 +8,6 @@
 
 **Fix.** A drain reads them all. If an earlier one is lost, the owner writes a checkpoint from its memory, and the drain waits for that. A durable flush still confirms only its own batch, so a disk that moves with no drain after such damage waits for its files.
 
-**Test.** The script of this name.
+**Test.** The script [drain-passes-broken-trail](../../crates/lab/tests/known_issues/drain-passes-broken-trail).
 
 **Cost.** Up to 32 more small reads for each drained disk, side by side. Not measured.

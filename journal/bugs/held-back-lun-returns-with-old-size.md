@@ -8,6 +8,6 @@
 
 **Fix.** The record follows the folder, as in a first recovery.
 
-**Test.** The script of this name.
+**Test.** The script [held-back-lun-returns-with-old-size](../../crates/lab/tests/known_issues/held-back-lun-returns-with-old-size).
 
 **Cost.** The folder is read.
