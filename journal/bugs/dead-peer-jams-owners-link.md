@@ -1,8 +1,12 @@
 # dead-peer-jams-owners-link
 
-**Found** by a model, as tester core. When a peer dies and the network is slow, copying its logs fills the owner's link, and disks whose peer is alive stall for seconds.
+**Found by** a model, as the tester `core`. At 250 Mbit/s, copying a dead peer's logs held up a disk on another peer for 5 s, and twice the logs' size was sent.
 
-**Cause,** at f518cb3a. `COPY_WINDOW` in crates/disk/src/state/stream.rs is for each disk, so all disks together put up to 8 MiB each into one queue (`Links::send` in crates/cluster/src/links/table.rs).
-Guests' writes and heartbeats wait behind that. `Stream::tick` sends all again after 0.3 s without an answer, although the first copy is still queued.
+**Cause.** Each disk had 8 MiB of its copy on the way, all in one queue. They were also [sent again while they waited there](slow-link-drowns-in-resends.md).
 
-**Open,** and untried. The script of this name shows it.
+**Fix.** The copies to one peer share those 8 MiB. Each keeps at least one piece of 1 MiB, so the queue still grows with the number of disks. A strict window would let a copy that the peer has no room for hold up every takeover behind it.
+
+**Tests.** `the_copies_after_a_peers_death_leave_room_on_a_slow_link` in crates/disk, and outside CI the script dead-peer-jams-owners-link. There 128 MiB were sent for 128, and the longest write took 1.2 s.
+The first has only 100 Mbit/s. There the wait fell from 14 s to 1.7 s, which is still above the 1.5 s that was aimed at.
+
+**Cost.** None seen: the copies were whole after 5 s, which is what the link allows.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// Links agree on this when they are made.
-pub const PROTOCOL_VERSION: u32 = 18;
+pub const PROTOCOL_VERSION: u32 = 19;
 
 /// No encoded message is longer.
 pub const MAX_MESSAGE_BYTES: usize = 2 << 20;

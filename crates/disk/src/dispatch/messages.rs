@@ -37,17 +37,22 @@ pub(crate) fn handle_append(table: &mut Table, from: Incarnation, append: Append
         None => return,
     };
     let credit = disk.accounts.borrow_mut().credit(&disk.io, &disk.memory, from, spent);
-    disk.io.send(from, Message::Held(Held { log, credit, holding }));
+    send_held(&disk, from, log, credit, holding);
+}
+
+fn send_held(disk: &Disk, owner: Incarnation, log: LogId, credit: u64, holding: Holding) {
+    let room_bytes = disk.memory.mirror_room_bytes() as u64;
+    disk.io.send(owner, Message::Held(Held { log, credit, room_bytes, holding }));
 }
 
 pub(crate) fn handle_mark(disk: &Disk, from: Incarnation, log: LogId, position: Position, through: u64) {
     if let Some(mirror) = disk.state().mirrors.get_mut(&log.epoch).filter(|mirror| mirror.owner == from) {
         mirror.raise_mark(position, through);
-        disk.io.send(from, Message::Held(Held { log, credit: 0, holding: mirror.holding() }));
+        send_held(disk, from, log, 0, mirror.holding());
     }
 }
 
-pub(crate) fn handle_held(disk: &Disk, from: Incarnation, Held { log, credit, holding }: Held) {
+pub(crate) fn handle_held(disk: &Disk, from: Incarnation, Held { log, credit, room_bytes, holding }: Held) {
     if disk.state().owner_of(log.epoch).is_none_or(|owner| !owner.head.peers().contains(&from)) {
         return;
     }
@@ -62,6 +67,7 @@ pub(crate) fn handle_held(disk: &Disk, from: Incarnation, Held { log, credit, ho
         }
         disk.touch(disk.id());
     }
+    disk.link(from).handle_room(room_bytes);
     if disk.link(from).handle_credit(credit) {
         disk.touch_throttled();
     }

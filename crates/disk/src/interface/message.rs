@@ -112,6 +112,7 @@ fn hash_together<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<(Bloc
 pub struct Held {
     pub log: LogId,
     pub credit: u64,
+    pub room_bytes: u64,
     pub holding: Holding,
 }
 

@@ -119,14 +119,14 @@ impl Admission {
         now: Time,
         memory: &Memory,
         disk: DiskId,
-        log_bytes: impl Fn() -> usize,
+        log_bytes: usize,
         allowance: &mut Allowance,
     ) -> Result<(), Throttled> {
         let share = |bytes: usize| bytes as f64 / memory.own_limit_bytes as f64;
         let mut fullness = share(memory.own.bytes());
         // A disk that has brought a large log writes only as fast as is logged, or one that keeps moving would grow.
         if memory.inherited.bytes() > 0 {
-            fullness = fullness.max(share(log_bytes()).min(f64::midpoint(START, STOP)));
+            fullness = fullness.max(share(log_bytes).min(f64::midpoint(START, STOP)));
         }
         allowance.seconds_per_byte = 0.0;
         if !memory.is_within_ceiling() {
@@ -137,7 +137,7 @@ impl Admission {
             return Ok(());
         }
         // A light writer takes at most half of the room that is left, since its files may hang.
-        if log_bytes() * 2 * self.writers.count() < memory.own.bytes() && share(log_bytes()) < 1.0 - fullness {
+        if log_bytes * 2 * self.writers.count() < memory.own.bytes() && share(log_bytes) < 1.0 - fullness {
             return Ok(());
         }
         self.slowed.seen.insert(disk);

@@ -109,8 +109,16 @@ impl Memory {
 
     /// How much more may be mirrored here for writers.
     pub fn mirror_room_bytes(&self) -> usize {
-        let below_ceiling = self.ceiling_bytes.saturating_sub(self.store.pinned_bytes() + self.entry_bytes());
-        self.mirrored_limit_bytes.saturating_sub(self.mirrored.bytes()).min(below_ceiling)
+        self.mirrored_limit_bytes.saturating_sub(self.mirrored.bytes()).min(self.bytes_below_ceiling())
+    }
+
+    /// For one disk's whole log. Only moves take a log past the limit for own ones, and then it leaves as much as it takes.
+    pub fn log_limit_bytes(&self) -> usize {
+        self.own_limit_bytes.max(self.bytes_below_ceiling())
+    }
+
+    fn bytes_below_ceiling(&self) -> usize {
+        self.ceiling_bytes.saturating_sub(self.store.pinned_bytes() + self.entry_bytes())
     }
 }
 

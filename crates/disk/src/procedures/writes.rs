@@ -75,16 +75,15 @@ fn admit(disk: &Disk, owner: &mut Owner, connection: &Connection) -> Result<(), 
     }
     let is_light = connection.writes.len() == 1 && owner.stream.is_idle();
     let has_credit = if is_light { Link::has_overdraft } else { Link::has_credit };
-    if !peers.iter().all(|peer| has_credit(&disk.link(*peer))) {
+    let log_bytes = owner.log.bytes();
+    if !peers.iter().map(|peer| disk.link(*peer)).all(|link| has_credit(&link) && link.lets_grow(log_bytes)) {
         return Err(Throttled::PeerFull);
     }
-    disk.admission.borrow_mut().admit(
-        disk.io.now(),
-        &disk.memory,
-        disk.id(),
-        || owner.log.bytes(),
-        &mut owner.allowance,
-    )
+    // A log that has come here larger than the limit may take back the room that its batches free.
+    if log_bytes >= disk.memory.log_limit_bytes().max(owner.stream.inherited_bytes()) {
+        return Err(Throttled::BuffersFull);
+    }
+    disk.admission.borrow_mut().admit(disk.io.now(), &disk.memory, disk.id(), log_bytes, &mut owner.allowance)
 }
 
 fn throttle(disk: &Disk, owner: &mut Owner, why: Throttled, was_throttled: bool) {

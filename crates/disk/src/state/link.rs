@@ -3,6 +3,7 @@
 use super::lease::{LEASE_HELD, LogSet};
 use crate::interface::message::{Heartbeat, LogId};
 use blockpool_block::{Fingerprint, MinLatency, Time};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// A peer takes in a log at least this fast. Without that allowance a heavy writer would find every peer slow.
@@ -14,11 +15,15 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(2);
 const GREATEST_OVERDRAFT_BYTES: u64 = 2 << 20;
 /// A peer has few owners, so together they take a small part of its room.
 const ROOM_PER_OVERDRAFT: u64 = 64;
+/// A log grows only to this many times the room that its peer has left. So logs whose files hang never fill a peer.
+const LOG_PER_ROOM: u64 = 4;
 
 #[derive(Default)]
 pub(crate) struct Link {
     /// The logs that are streamed to it.
     pub logs: LogSet,
+    /// Those of them whose inherited part it doesn't hold yet.
+    pub copies: BTreeSet<LogId>,
     /// For the next heartbeat.
     pub ended: Vec<LogId>,
     term: u64,
@@ -26,8 +31,8 @@ pub(crate) struct Link {
     /// The bytes sent to it, and granted by it. Both only rise, so a lost or repeated message does no harm.
     spent: u64,
     credit: u64,
-    /// How far light writers may go beyond that.
-    overdraft: u64,
+    /// For all its owners together, as it has last said.
+    room_bytes: u64,
     /// In this tick and in the one before.
     sent_bytes: [usize; 2],
     /// Keys of fingerprints. A later one takes the slot of an earlier one.
@@ -35,6 +40,21 @@ pub(crate) struct Link {
 }
 
 impl Link {
+    pub fn begin_log(&mut self, log: LogId) {
+        self.logs.insert(log);
+        self.copies.insert(log);
+    }
+
+    pub fn end_log(&mut self, log: LogId) {
+        self.logs.remove(log);
+        self.copies.remove(&log);
+    }
+
+    /// Whether it has answered a heartbeat that was sent then, or later.
+    pub fn has_answered(&self, sent_at: Time) -> bool {
+        sent_at + LEASE_HELD <= self.leased_until
+    }
+
     pub fn term(&self) -> u64 {
         self.term
     }
@@ -60,11 +80,15 @@ impl Link {
 
     /// Heavy writers use up each grant as it arrives, and a light one shouldn't have to wait for the next.
     pub fn has_overdraft(&self) -> bool {
-        self.spent < self.credit.saturating_add(self.overdraft)
+        self.spent < self.credit.saturating_add((self.room_bytes / ROOM_PER_OVERDRAFT).min(GREATEST_OVERDRAFT_BYTES))
+    }
+
+    pub fn lets_grow(&self, log_bytes: usize) -> bool {
+        log_bytes as u64 / LOG_PER_ROOM <= self.room_bytes
     }
 
     pub fn handle_room(&mut self, room_bytes: u64) {
-        self.overdraft = (room_bytes / ROOM_PER_OVERDRAFT).min(GREATEST_OVERDRAFT_BYTES);
+        self.room_bytes = room_bytes;
     }
 
     pub fn spent(&self) -> u64 {

@@ -155,7 +155,7 @@ impl Owner {
 
     /// Repeats what may have been lost. Returns whether a peer still owes an answer.
     pub fn tick(&mut self, shared: &Shared) -> bool {
-        self.stream.tick();
+        self.stream.tick(shared);
         self.stream.send(shared);
         self.offer_mark(shared);
         !self.stream.is_idle() || self.marks.as_ref().is_some_and(|marks| !marks.all_count())

@@ -11,9 +11,10 @@ use blockpool_block::{Block, BlockAddr, Incarnation, Time};
 use blockpool_store::Position;
 use std::collections::VecDeque;
 
-/// Credit doesn't limit an inherited log, so only this many of its pieces are on their way at a time.
+/// Credit doesn't limit an inherited log, so the copies to one peer share this many pieces on their way. Each may
+/// have one, so that none waits for another.
 const COPY_WINDOW: u64 = 8;
-/// What a peer hasn't answered is sent again at every so many ticks.
+/// What a peer hasn't answered is sent again after this many ticks at the soonest.
 const RESEND_TICKS: u32 = 3;
 
 pub(crate) struct Stream {
@@ -29,6 +30,7 @@ pub(crate) struct Stream {
     pending: VecDeque<Pending>,
     /// The last piece of the inherited log.
     inherited: u64,
+    inherited_bytes: usize,
     /// How many have been numbered since the last cut began.
     cut_writes: usize,
 }
@@ -51,6 +53,8 @@ struct Follower {
     answer: Option<(Position, u64)>,
     has_no_room: bool,
     stalled_ticks: u32,
+    /// The first of those ticks.
+    stalled_since: Time,
     /// When a piece was sent that had none before it on its way. Loss may delay writes, and spare the heartbeats.
     timed_since: Option<Time>,
 }
@@ -64,10 +68,20 @@ impl Stream {
         }
 
         let follower = |&host: &Incarnation| {
-            shared.link(host).logs.insert(log);
+            shared.link(host).begin_log(log);
             let was_holder = former.holders().any(|holder| holder == host);
-            let (sent, held, whole_through, answer, has_no_room, stalled_ticks, timed_since) = Default::default();
-            Follower { host, was_holder, sent, held, whole_through, answer, has_no_room, stalled_ticks, timed_since }
+            Follower {
+                host,
+                was_holder,
+                sent: 0,
+                held: 0,
+                whole_through: 0,
+                answer: None,
+                has_no_room: false,
+                stalled_ticks: 0,
+                stalled_since: Time::default(),
+                timed_since: None,
+            }
         };
         Stream {
             log,
@@ -77,6 +91,7 @@ impl Stream {
             in_base,
             committed: 0,
             inherited: pieces.len() as u64,
+            inherited_bytes: pieces.iter().map(Piece::bytes).sum(),
             // New writes begin a cut, since a cut is charged to one account.
             cut_writes: shared.memory.cut_writes,
             pending: pieces.into_iter().map(|piece| Pending { piece, parts: Vec::new() }).collect(),
@@ -85,7 +100,7 @@ impl Stream {
 
     /// Returns what has not committed.
     pub fn end(self, shared: &Shared) -> VecDeque<Pending> {
-        self.followers.iter().for_each(|follower| shared.link(follower.host).logs.remove(self.log));
+        self.followers.iter().for_each(|follower| shared.link(follower.host).end_log(self.log));
         self.pending
     }
 
@@ -95,6 +110,10 @@ impl Stream {
 
     pub fn inherited(&self) -> u64 {
         self.inherited
+    }
+
+    pub fn inherited_bytes(&self) -> usize {
+        self.inherited_bytes
     }
 
     pub fn is_idle(&self) -> bool {
@@ -145,7 +164,12 @@ impl Stream {
     pub fn send(&mut self, shared: &Shared) {
         let (io, numbered) = (&shared.io, self.committed + self.pending.len() as u64);
         for (follower, rank) in self.followers.iter_mut().zip(1..) {
-            let last = if follower.held < self.inherited { follower.held + COPY_WINDOW } else { numbered };
+            let last = match follower.held < self.inherited {
+                true => {
+                    follower.held + COPY_WINDOW / (shared.link(follower.host).copies.len() as u64).clamp(1, COPY_WINDOW)
+                }
+                false => numbered,
+            };
             for sequence in follower.sent.max(self.committed) + 1..=last.min(numbered) {
                 let piece = &self.pending[(sequence - self.committed - 1) as usize].piece;
                 let mut link = shared.link(follower.host);
@@ -192,6 +216,9 @@ impl Stream {
                 if sequence > follower.held {
                     (follower.held, follower.has_no_room, follower.stalled_ticks) = (sequence, false, 0);
                     follower.sent = follower.sent.max(sequence);
+                    if sequence >= self.inherited {
+                        shared.link(peer).copies.remove(&self.log);
+                    }
                     if let Some(since) = follower.timed_since.take() {
                         let delay = shared.io.now().since(since).saturating_sub(shared.link(peer).longest_queue());
                         shared.peers.borrow_mut().detector.request_delayed(peer, delay);
@@ -224,11 +251,17 @@ impl Stream {
         Some((self.committed, pending))
     }
 
-    /// Makes `send` repeat what may have been lost.
-    pub fn tick(&mut self) {
+    /// Makes `send` repeat what has been lost. A link keeps its messages in order, so until a later heartbeat is answered
+    /// a piece may only be waiting in its queue, and a second copy would make that longer.
+    pub fn tick(&mut self, shared: &Shared) {
         for follower in self.followers.iter_mut().filter(|follower| follower.held < follower.sent) {
-            follower.stalled_ticks += 1;
-            if follower.stalled_ticks.is_multiple_of(RESEND_TICKS) {
+            if follower.stalled_ticks == 0 {
+                follower.stalled_since = shared.io.now();
+            }
+            follower.stalled_ticks = follower.stalled_ticks.saturating_add(1);
+            if follower.stalled_ticks >= RESEND_TICKS && shared.link(follower.host).has_answered(follower.stalled_since)
+            {
+                follower.stalled_ticks = 0;
                 follower.go_back(self.inherited);
             }
         }

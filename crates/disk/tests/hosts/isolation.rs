@@ -237,3 +237,38 @@ fn trims_that_the_array_does_not_take_leave_the_buffers_to_other_disks() {
     rig.run(1);
     assert_eq!(rig.answered(client), 7000);
 }
+
+#[test]
+fn a_slow_link_carries_each_write_once() {
+    let mut rig = Rig::with_memory(&[2 << 30; 4]);
+    let mut guest = Guest::start(&mut rig);
+    let mut hogs = [(); 6].map(|()| Hog::start(&mut rig));
+    (rig.faults.slow_link, rig.sent_bytes) = (Some((0, rig.now)), 0);
+    let longest = guest.longest_wait(&mut rig, 20, |rig| {
+        for (hog, place) in hogs.iter_mut().zip(1..) {
+            hog.keep_busy(rig, 4, |number| write_of((place << 20) + number * 256, 256));
+        }
+    });
+    let (written, sent) = (hogs.iter().map(|hog| hog.answers(&rig)).sum::<usize>(), rig.sent_bytes >> 20);
+    assert!(written > 200 && sent < written * 11 / 10, "{sent} MiB were sent for {written}");
+    // Three peers' grants fill the link for 1.1 s. A write waits that long for credit, and then again.
+    assert!(longest <= 2500, "{longest} ms");
+}
+
+#[test]
+fn the_copies_after_a_peers_death_leave_room_on_a_slow_link() {
+    let mut rig = Rig::with_memory(&[2 << 30; 3]);
+    let mut guest = Guest::start(&mut rig);
+    let mut hogs = [(); 16].map(|()| Hog::start(&mut rig));
+    rig.hang(|it| it.is_write);
+    for (hog, place) in hogs.iter_mut().zip(1..) {
+        hog.keep_busy(&mut rig, 8, |number| write_of((place << 20) + number * 256, 256));
+    }
+    rig.run(2);
+    assert!(hogs.iter().all(|hog| hog.answers(&rig) == 8));
+    (rig.faults.slow_link, rig.sent_bytes) = (Some((0, rig.now)), 0);
+    rig.kill(3 - guest.peer(&rig));
+    let longest = guest.longest_wait(&mut rig, 20, |_| ());
+    let sent = rig.sent_bytes >> 20;
+    assert!(longest <= 2000 && (64..72).contains(&sent), "{longest} ms, and {sent} MiB");
+}
