@@ -7,4 +7,8 @@ Its name proves the position, so `find_end` takes it for the folder's end, and t
 A snapshot of the unchanged disk pins that checkpoint. `check_one` in crates/store/src/check.rs counts each copy that can't be read as damage.
 The disk or its snapshot really rests on a checkpoint that is in one file only.
 
-**Open,** and untried. The script of this name shows it.
+**Fix.** A reopen writes the missing copy before it makes that checkpoint the base. Those are the bytes that were meant for that place. A closed disk is read at its base, so an interrupted tidy's checkpoint is not judged.
+
+**Test.** The script of this name.
+
+**Cost.** One or two more reads in a reopen. If the array is too full for the copy, the reopen goes on, and the check rightly reports it.

@@ -5,4 +5,9 @@
 **Cause.** `Mount::check_is_shared` (crates/array/src/files/mount.rs) accepts a directory if the trial gives no answer: the file can't be made, or `do_others_see` (crates/daemon/src/copies.rs) gets no members from etcd, or no host answers in 2 s.
 `Mount::look` then takes the directory for known, and never tries again.
 
-**Open.** The script of this name shows it.
+**Fix.** A directory that nobody has vouched for is only read. Each create, write, flush and rename there repeats the trial, until that has had an answer. A running host asks the hosts of its roster, which needs no etcd, and one denial outweighs any confirmations.
+See [the decision](../telling-a-copy-from-the-array.md).
+
+**Test.** The script of this name, also with `REPLICA=1`.
+
+**Cost.** After a new mount a host logs nothing while another host is silent and none confirms the directory.

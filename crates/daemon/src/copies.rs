@@ -1,21 +1,23 @@
 //! Keeps a host from taking a copy of the array for the array (R19).
 
-use blockpool_array::Array;
 use blockpool_array::notices::Notices;
+use blockpool_array::{Array, Sighting};
 use blockpool_block::VisitId;
-use blockpool_cluster::etcd::{Etcd, LiveHost};
+use blockpool_cluster::etcd::{Etcd, LiveHost, Roster};
 use blockpool_cluster::links::HostClient;
 use blockpool_cluster::tls::Credentials;
 use blockpool_config::Managed;
 use futures::stream::{FuturesUnordered, StreamExt};
 use rand::seq::SliceRandom;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::runtime::Handle;
-use tokio::time::{sleep, timeout};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// One answer is enough. So many are asked that a rack which is off doesn't silence them all.
 const ASKED_AT_ONCE: usize = 16;
-/// A host must get its array back also while etcd or all other hosts are silent.
+/// A host must read its array also while other hosts are silent.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const READ_LATEST_VISIT_EVERY: Duration = Duration::from_secs(10);
 /// Each costs the array about four ops.
@@ -23,34 +25,67 @@ const LEAVE_TRACE_EVERY: Duration = Duration::from_secs(60);
 /// An array that is full or silent is no reason not to start, or not to end.
 const TRACE_WITHIN: Duration = Duration::from_secs(2);
 
-/// From now on a directory that is new to this host is used only if the running hosts have the same one.
-pub fn compare_with_others(array: &Array, name: &str, etcd: &Etcd, credentials: &Credentials) {
-    let (asker, runtime) = ((name.to_owned(), etcd.clone(), credentials.clone()), Handle::current());
-    array.compare_new_mounts(move |visit| {
-        let ((name, etcd, credentials), (sender, answer)) = (asker.clone(), std::sync::mpsc::channel());
-        let ask = async move { sender.send(do_others_see(visit, &name, &etcd, &credentials).await) };
-        runtime.spawn(async { timeout(ANSWER_WITHIN, ask).await });
-        answer.recv_timeout(ANSWER_WITHIN).ok().flatten()
-    });
+/// Asks the other hosts whether they see a trial file.
+#[derive(Clone)]
+pub struct Asker {
+    name: String,
+    etcd: Etcd,
+    credentials: Credentials,
+    roster: Arc<OnceLock<watch::Receiver<Arc<Roster>>>>,
 }
 
-async fn do_others_see(visit: VisitId, name: &str, etcd: &Etcd, credentials: &Credentials) -> Option<bool> {
-    let mut others = etcd.members().await.ok()?;
-    others.retain(|other| other.name != name);
-    others.shuffle(&mut rand::rng());
-    let ask = |other: LiveHost| async move {
-        HostClient::connect(other.address, credentials).await.ok()?.sees_visit(visit).await.ok()
-    };
-    let (mut answers, mut have_all_answered) =
-        (FuturesUnordered::from_iter(others.into_iter().take(ASKED_AT_ONCE).map(ask)), true);
-    while let Some(answer) = answers.next().await {
-        match answer {
-            Some(Some(sees)) => return Some(sees),
-            Some(None) => {}
-            None => have_all_answered = false,
-        }
+impl Asker {
+    pub fn new(name: &str, etcd: &Etcd, credentials: &Credentials) -> Asker {
+        Asker { name: name.into(), etcd: etcd.clone(), credentials: credentials.clone(), roster: Arc::default() }
     }
-    have_all_answered.then_some(true)
+
+    /// From now on it needs no etcd.
+    pub fn follow(&self, roster: watch::Receiver<Arc<Roster>>) {
+        _ = self.roster.set(roster);
+    }
+
+    /// From now on a directory that is new to this host is used only if the running hosts have the same one.
+    pub fn compare_new_mounts(&self, array: &Array) {
+        let (asker, runtime) = (self.clone(), Handle::current());
+        array.compare_new_mounts(move |visit| {
+            let (asker, (sender, answer)) = (asker.clone(), std::sync::mpsc::channel());
+            runtime.spawn(async move { sender.send(asker.ask(visit).await) });
+            answer.recv_timeout(2 * ANSWER_WITHIN).unwrap_or(Sighting::Silence)
+        });
+    }
+
+    async fn ask(&self, visit: VisitId) -> Sighting {
+        let (deadline, roster) = (Instant::now() + ANSWER_WITHIN, self.roster.get());
+        let mut others = match roster.map(|roster| roster.borrow().hosts.clone()) {
+            Some(hosts) => hosts,
+            None => match timeout_at(deadline, self.etcd.members()).await {
+                Ok(Ok(hosts)) => hosts,
+                _ => return Sighting::Silence,
+            },
+        };
+        others.retain(|other| other.name != self.name);
+        others.shuffle(&mut rand::rng());
+        let ask = |other: LiveHost| {
+            let call = async move {
+                HostClient::connect(other.address, &self.credentials).await.ok()?.sees_visit(visit).await.ok()
+            };
+            timeout_at(deadline, call)
+        };
+        let mut answers = FuturesUnordered::from_iter(others.into_iter().take(ASKED_AT_ONCE).map(ask));
+        let mut sighting = Sighting::NobodyKnows;
+        while let Some(answer) = answers.next().await {
+            match answer.ok().flatten() {
+                Some(Some(false)) => return Sighting::Denied,
+                // A start leaves a visit, which settles any dispute.
+                Some(Some(true)) if roster.is_none() => return Sighting::Seen,
+                // That host may have been given the same copy, so the others are heard too.
+                Some(Some(true)) => sighting = Sighting::Seen,
+                None if sighting == Sighting::NobodyKnows => sighting = Sighting::Silence,
+                Some(None) | None => {}
+            }
+        }
+        sighting
+    }
 }
 
 /// A daemon may have started on a copy while this one was silent. Commands follow that one, so this one then stops
@@ -71,7 +106,7 @@ pub struct Tracer {
     pub notices: Notices,
     pub name: String,
     pub managed: Option<Managed>,
-    pub turn: std::sync::Arc<tokio::sync::Mutex<()>>,
+    pub turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Tracer {

@@ -64,8 +64,9 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     let (etcd, cluster) = find_cluster(config, &credentials).await?;
     managed::start_chores(config, &etcd);
     let users = find_users(&etcd, host, has_unnoted_users).await?;
+    let asker = copies::Asker::new(&host.name, &etcd, &credentials);
     // Hosts that start together ask each other about the array, and must not wait for answers.
-    let array = name::hanging_up(&listeners.port, find_array(&etcd, cluster, config, host, &credentials)).await?.0?;
+    let array = name::hanging_up(&listeners.port, find_array(&etcd, cluster, config, host, &asker)).await?.0?;
     let revocations =
         Revocations { etcd: etcd.clone(), notices: Notices::new(array.clone(), cluster), gate: gate.clone() };
     let (store, (), ()) = tokio::join!(store_settings(&array), close_to_others(&array), revocations.read_array());
@@ -87,6 +88,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     let Whereabouts { address, is_forwarded, .. } = whereabouts;
     let daemon = Daemon { name: host.name.clone(), run: me.run, address, is_forwarded };
     let membership = join(&etcd, me, host).await?;
+    asker.follow(membership.members());
     let presence =
         Presence::begin(array.clone(), cluster, etcd.clone(), daemon, certificate, membership.members()).await;
 
@@ -236,7 +238,7 @@ async fn find_array(
     cluster: ClusterId,
     config: &Config,
     host: &HostConfig,
-    credentials: &Credentials,
+    asker: &copies::Asker,
 ) -> anyhow::Result<Array> {
     let daemon = blockpool_array::Host {
         name: host.name.clone(),
@@ -246,7 +248,7 @@ async fn find_array(
         writer_arguments: vec!["writer".into()],
     };
     let array = Array::for_host(&config.array, cluster, daemon);
-    copies::compare_with_others(&array, &host.name, etcd, credentials);
+    asker.compare_new_mounts(&array);
     let seen = wait_for_array(etcd, &array, host).await?;
     if until_etcd_answers(async || etcd.host_named(&host.name).await).await?.is_none() {
         name::check_number_is_own(&Notices::new(array.clone(), cluster), &host.name).await?;

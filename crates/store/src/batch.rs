@@ -1,10 +1,14 @@
 //! A batch in its segment: a header, blocks, and the header again.
 
+mod echo;
+
+pub(crate) use echo::Echo;
+
 use crate::blocks;
 use crate::error::{Error, Result, unless_damaged};
 use crate::extent::Extent;
-use crate::file::{File, FileId};
-use crate::files::{Files, Freshness, OP_BYTES, READ_BYTES, Write, padding};
+use crate::file::{File, FileId, Kind};
+use crate::files::{Files, Freshness, OP_BYTES, READ_BYTES, Write, padding, side_by_side};
 use crate::header::{Body, Header, Preamble};
 use crate::io::Io;
 use crate::named::Named;
@@ -12,6 +16,7 @@ use crate::position::Position;
 use crate::settings::Settings;
 use blockpool_block::{BLOCK_BYTES, Payload};
 use bytes::Bytes;
+use echo::APART_BYTES;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -24,6 +29,8 @@ pub(crate) struct Batch {
     pub header: Header,
     /// What it has written. A checkpoint or a rescue has none.
     pub extents: Arc<[Extent]>,
+    /// Its header, if the next batches must repeat it.
+    pub echo: Option<Echo>,
     /// Where its blocks lie.
     data: Range<u64>,
 }
@@ -46,14 +53,39 @@ impl Side {
 }
 
 impl Batch {
-    fn new(preamble: &Preamble, header: Header) -> Option<Batch> {
+    fn new(preamble: &Preamble, header: Header, encoded: &[u8]) -> Option<Batch> {
         let Preamble { position, .. } = *preamble;
         let data = position.bytes().start + preamble.frame_bytes()..position.bytes().end - preamble.frame_bytes();
         let extents = match &header.body {
             Body::Batch(contents) => contents.extents(FileId::of(position), data.start)?.into(),
             Body::Checkpoint(_) | Body::Rescue(_) => Arc::default(),
         };
-        Some(Batch { position, header, extents, data })
+        let echo = matches!(header.body, Body::Batch(_)).then(|| Echo::of(preamble, encoded)).flatten();
+        Some(Batch { position, header, extents, echo, data })
+    }
+
+    fn decode(preamble: &Preamble, encoded: &[u8]) -> Option<Batch> {
+        Batch::new(preamble, Header::decode(preamble, encoded)?, encoded)
+    }
+
+    /// For a batch whose own headers are damaged. `later` are those that follow it, in order. A segment that is missing
+    /// or ends before them is old, and echoes don't make up for that.
+    pub async fn read_echo(files: Files<'_, impl Io>, position: Position, later: &[Position]) -> Result<Batch> {
+        let (file, mut behind) = (FileId::of(position), position.length());
+        let is_in_place = files.length(file).await? >= position.bytes().end;
+        for holder in later {
+            if behind > APART_BYTES || !is_in_place {
+                break;
+            }
+            behind += holder.length();
+            let Some(Batch { data, .. }) = unless_damaged(Batch::read(files, *holder).await)? else { continue };
+            let last = data.end.saturating_sub(APART_BYTES).max(data.start)..holder.bytes().end;
+            let bytes = files.read(FileId::of(*holder), last, Freshness::Current).await?;
+            if let Some(batch) = Echo::find(&bytes, position).and_then(|(it, header)| Batch::decode(&it, header)) {
+                return Ok(batch);
+            }
+        }
+        Err(Error::Damaged(file.name()))
     }
 
     /// From any copy of the header (D3).
@@ -102,12 +134,12 @@ impl Batch {
             Side::Front | Side::Apart => bytes.get(Preamble::BYTES..framed as usize),
             Side::Back => bytes.len().checked_sub(framed as usize).map(|at| &bytes[at..bytes.len() - Preamble::BYTES]),
         };
-        header.and_then(|header| Batch::new(&preamble, Header::decode(&preamble, header)?)).ok_or_else(damaged)
+        header.and_then(|header| Batch::decode(&preamble, header)).ok_or_else(damaged)
     }
 
     /// Whether all the files that it names are there.
     pub async fn has_its_files(&self, files: Files<'_, impl Io>) -> Result<bool> {
-        Ok(unless_damaged(Named::confirm_all(files, &self.header.named()).await)?.is_some())
+        are_there(files, &self.header.named()).await
     }
 
     /// Whether it was written to a folder that had gone back, or that has lost what it names since (D2).
@@ -134,12 +166,35 @@ impl Batch {
     }
 }
 
+/// Whether the array has these files in their full length. A segment may lack the second header of its last batch, since
+/// a reopen takes a batch that a power cut has torn there.
+pub(crate) async fn are_there(files: Files<'_, impl Io>, named: &[Named]) -> Result<bool> {
+    let confirmed = side_by_side(named.iter().map(|named| named.confirm(files))).await;
+    for (named, confirmed) in named.iter().zip(confirmed) {
+        if unless_damaged(confirmed)?.is_none() && !lacks_only_last_header(files, *named).await? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+async fn lacks_only_last_header(files: Files<'_, impl Io>, Named { file, bytes }: Named) -> Result<bool> {
+    let last = if file.kind == Kind::Log { find_all(files, file, 0).await?.pop() } else { None };
+    let Some(last) = last.filter(|last| last.bytes().end == bytes) else { return Ok(false) };
+    match unless_damaged(Batch::read(files, last).await)? {
+        Some(batch) => batch.is_whole(files).await,
+        None => Ok(false),
+    }
+}
+
 /// A batch that is ready to be written, and has no place yet.
 pub(crate) struct Draft {
     header: Header,
     encoded: Bytes,
     data: Vec<Payload>,
     data_bytes: usize,
+    /// The oldest first. The header's trail decides what they are.
+    echoes: Vec<Payload>,
     /// The files that it is the first to name.
     new_files: Vec<Named>,
 }
@@ -147,7 +202,16 @@ pub(crate) struct Draft {
 impl Draft {
     pub fn new(header: Header, data: Vec<Payload>, new_files: Vec<Named>) -> Draft {
         let data_bytes = data.iter().map(Payload::length).sum();
-        Draft { encoded: header.encode().into(), header, data, data_bytes, new_files }
+        Draft { encoded: header.encode().into(), header, data, data_bytes, echoes: Vec::new(), new_files }
+    }
+
+    pub fn echoing(self, echoes: &[Echo]) -> Draft {
+        Draft { echoes: echoes.iter().map(|echo| Payload::Bytes(echo.bytes.clone())).collect(), ..self }
+    }
+
+    /// Of the echoes, the second header and its preamble.
+    fn back_bytes(&self) -> usize {
+        self.echoes.iter().map(Payload::length).sum::<usize>() + self.encoded.len() + Preamble::BYTES
     }
 
     /// The position that it follows.
@@ -157,7 +221,9 @@ impl Draft {
 
     /// Its position stands for all of the batch's bytes: two drafts with the same one write the same.
     pub fn place(&self, file: FileId, offset: u64) -> Result<Preamble> {
-        Preamble::new(file, offset, &self.encoded, self.data_bytes)
+        let [data, back, front] = [self.data_bytes, self.back_bytes(), self.encoded.len() + Preamble::BYTES]
+            .map(|bytes| bytes.next_multiple_of(BLOCK_BYTES));
+        Preamble::new(file, offset, &self.encoded, data + back - front)
     }
 
     fn frame(&self, preamble: &Preamble) -> [Payload; 3] {
@@ -178,8 +244,9 @@ impl Draft {
     ) -> Result<Batch> {
         let (position, frame) = (preamble.position, self.frame(preamble));
         let (file, offset) = (FileId::of(position), position.bytes().start);
-        let data = self.data.drain(..).chain([padding(self.data_bytes)]);
-        let parts = frame.iter().cloned().chain(data).chain(frame.iter().rev().cloned());
+        let zeros = [padding(self.data_bytes), padding(self.back_bytes())];
+        let back = self.echoes.drain(..).chain(frame[..2].iter().rev().cloned());
+        let parts = frame.iter().cloned().chain(self.data.drain(..)).chain(zeros).chain(back);
         let writes = Write::split(offset, parts, settings.write_bytes);
         let (first, rest) = writes.split_at(1);
         let (middle, last) = rest.split_at(rest.len().saturating_sub(1));
@@ -204,8 +271,24 @@ impl Draft {
         if !matches!(self.header.body, Body::Batch(_)) && !planted!(CheckpointInOneFile) {
             write_apart(files, position, &Write::split(0, frame, settings.write_bytes)).await?;
         }
-        Ok(Batch::new(preamble, self.header).expect("a batch's own contents make sense"))
+        Ok(Batch::new(preamble, self.header, &self.encoded).expect("a batch's own contents make sense"))
     }
+}
+
+/// Writes the copy of a checkpoint's or a rescue's header that a power cut has kept out of its own file (D3).
+pub(crate) async fn finish_apart(files: Files<'_, impl Io>, position: Position, settings: &Settings) -> Result<()> {
+    let Batch { header, .. } = Batch::read(files, position).await?;
+    if matches!(header.body, Body::Batch(_))
+        || unless_damaged(Batch::read_side(files, position, Side::Apart).await)?.is_some()
+    {
+        return Ok(());
+    }
+    let draft = Draft::new(header, Vec::new(), Vec::new());
+    let preamble = draft.place(FileId::of(position), position.bytes().start)?;
+    if preamble.position != position {
+        return Err(Error::Damaged(FileId::of(position).name()));
+    }
+    write_apart(files, position, &Write::split(0, draft.frame(&preamble), settings.write_bytes)).await
 }
 
 /// The file's name proves the position, so it must not stay in a folder that has just lost that.

@@ -1,6 +1,6 @@
 //! Reading and verifying all that a view needs.
 
-use crate::batch::{Batch, Side};
+use crate::batch::{Batch, Side, are_there};
 use crate::blocks::{self, HOME_BLOCKS};
 use crate::error::{Result, unless_damaged};
 use crate::export::BLOCKS_AT_ONCE;
@@ -115,7 +115,7 @@ pub async fn has_its_files(io: &impl Io, view: &View) -> bool {
 }
 
 async fn has_checkpoints_files(files: Files<'_, impl Io>, view: &View) -> bool {
-    Named::confirm_all(files, &Named::all(&view.0.checkpoint.layers, &view.0.checkpoint.segments)).await.is_ok()
+    are_there(files, &Named::all(&view.0.checkpoint.layers, &view.0.checkpoint.segments)).await == Ok(true)
 }
 
 fn tail_of(view: &View) -> Map {

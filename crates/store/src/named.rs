@@ -12,7 +12,7 @@ use std::sync::Arc;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Named {
     pub file: FileId,
-    bytes: u64,
+    pub bytes: u64,
 }
 
 impl Named {
@@ -27,7 +27,7 @@ impl Named {
         side_by_side(named.iter().map(|named| named.confirm(files))).await.into_iter().collect()
     }
 
-    async fn confirm(self, files: Files<'_, impl Io>) -> Result<()> {
+    pub async fn confirm(self, files: Files<'_, impl Io>) -> Result<()> {
         match self.confirm_in(files, self.file).await {
             Err(Error::Damaged(_)) if self.file.kind == Kind::Map => {
                 self.confirm_in(files, self.file.map_copies()[1]).await

@@ -1,6 +1,6 @@
 //! The disk at one position.
 
-use crate::batch::Batch;
+use crate::batch::{self, Batch, Echo};
 use crate::blocks;
 use crate::checkpoint::{Checkpoint, Logged};
 use crate::description::Description;
@@ -12,6 +12,7 @@ use crate::header::{Body, Rescued};
 use crate::io::{Io, Purpose};
 use crate::map::{Map, PageCache, Source};
 use crate::position::Position;
+use crate::settings::Settings;
 use crate::snapshot::{Pinned, Snapshot};
 use blockpool_block::{Block, BlockAddr, BlockRange, DiskId, Folder, Volume};
 use std::fmt;
@@ -33,6 +34,8 @@ pub(crate) struct State {
     pub checkpoint: Arc<Checkpoint>,
     /// The batches since. What they have written is in `map`.
     pub tail: Vec<Logged>,
+    /// The headers that the next batch must repeat.
+    pub echoes: Vec<Echo>,
     /// These come last, since no batch follows a rescue without a checkpoint between them.
     pub rescues: Vec<Rescued>,
     pub map: Map,
@@ -45,8 +48,8 @@ impl State {
     pub fn at_checkpoint(disk: DiskId, cache: &PageCache, batch: Batch) -> Option<State> {
         let Body::Checkpoint(checkpoint) = batch.header.body else { return None };
         let (map, trail) = (Map::of_layers(&checkpoint.layers, cache), vec![batch.position]);
-        let sequence = batch.header.sequence;
-        Some(State { disk, sequence, trail, checkpoint, tail: Vec::new(), rescues: Vec::new(), map, settled_below: 0 })
+        let (sequence, (tail, echoes, rescues)) = (batch.header.sequence, Default::default());
+        Some(State { disk, sequence, trail, checkpoint, tail, echoes, rescues, map, settled_below: 0 })
     }
 
     /// None unless the batch follows this state.
@@ -55,6 +58,7 @@ impl State {
             _ if batch.header.trail.last() != self.trail.last() => return None,
             Body::Batch(_) if self.rescues.is_empty() => {
                 self.tail.push(Logged::new(batch.position, &batch.extents));
+                Echo::pass_on(&mut self.echoes, batch.position, batch.echo);
                 self.map.push_batch(batch.extents);
             }
             Body::Rescue(rescued) => {
@@ -84,14 +88,26 @@ impl View {
         let damaged = || Error::Damaged(FileId::of(at).name());
         let mut newest_first = vec![Batch::read(files, at).await?];
         while let Some(oldest) = newest_first.last().filter(|it| !matches!(it.header.body, Body::Checkpoint(_))) {
+            let trail = [&oldest.header.trail[..], &[oldest.position]].concat();
             let before = side_by_side(oldest.header.trail.iter().rev().map(|position| Batch::read(files, *position)));
-            let before = before.await.into_iter().collect::<Result<Vec<Batch>>>()?;
-            newest_first.extend(before);
+            for (index, read) in (0..trail.len() - 1).rev().zip(before.await) {
+                newest_first.push(match read {
+                    Err(Error::Damaged(_)) if !planted!(OneHeader) => {
+                        Batch::read_echo(files, trail[index], &trail[index + 1..]).await?
+                    }
+                    read => read?,
+                });
+            }
         }
         let first =
             newest_first.pop().and_then(|batch| State::at_checkpoint(disk, cache, batch)).ok_or_else(damaged)?;
         let state = newest_first.into_iter().rev().try_fold(first, State::then).ok_or_else(damaged)?;
         Ok(View(Arc::new(state)))
+    }
+
+    /// For a reopen, which makes the folder's end count: writes the copy of its header that a power cut has left out (D3).
+    pub async fn finish_header(io: &impl Io, disk: DiskId, end: Position, settings: Settings) -> Result<()> {
+        batch::finish_apart(Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover }, end, &settings).await
     }
 
     pub fn disk(&self) -> DiskId {

@@ -88,7 +88,7 @@ impl Writer {
         }
         let (contents, data) = Contents::pack(io, &cut.to_vec(), codec).await;
         let header = Header { sequence: cut.sequence, trail: self.view.0.trail.clone(), body: Body::Batch(contents) };
-        self.write(io, Draft::new(header, data, Vec::new())).await
+        self.write(io, Draft::new(header, data, Vec::new()).echoing(&self.view.0.echoes)).await
     }
 
     fn is_checkpoint_due(&self) -> bool {

@@ -149,6 +149,8 @@ pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Res
     if planted!(ReopenTakesBase) {
         return Ok(Inheritance::of(prospect.head.base));
     }
+    // The segment has two copies, so a full or damaged array must not stop the reopen for the third.
+    _ = View::finish_header(&Patient(Array::of(disk)), disk.id(), prospect.position, disk.config.store).await;
     let mut log = Inheritance::of(prospect.position);
     if loses_counted || newest.undoes_strays {
         let view = View::open(&Salvage(&Patient(array)), &disk.pages, disk.id(), log.mark).await?;

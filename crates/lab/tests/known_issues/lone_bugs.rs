@@ -5,7 +5,7 @@ use super::*;
 scripts! {
     any_user_reads_guests_disks, [Root], Fixed;
     handover_overwrites_running_source, [], Fixed;
-    small_damage_costs_later_batches, [], Open("KiB of damage, which held no data, have");
+    small_damage_costs_later_batches, [], Fixed;
     idle_disks_garbage_keeps_array_full, [LoopDevices], Open("busy can't be drained for lack of room");
     odd_resize_stops_luns_write_back, [LoopDevices], Fixed;
     backup_hangs_while_etcd_is_down, [], Open("with etcd down, the backup's read gives");
@@ -22,12 +22,12 @@ scripts! {
     sound_compressed_images_are_refused, [], Fixed;
     crowd_of_guests_is_hung_up_on, [], Fixed;
     interrupted_clone_pins_template, [], Fixed;
-    torn_batch_stops_cleaning_for_good, [], Open("after three looks for neglected disks, 1");
+    torn_batch_stops_cleaning_for_good, [], Fixed;
     destination_is_answered_without_peer, [], Fixed;
     fence_passes_writing_host_on_slow_array, [Fuse], Open("the fence succeeded, although host-0's");
     lost_image_ruins_whole_plain_clone, [], Open("the volume has every block, but the disk");
     old_array_frees_pruned_names, [], Open("vm1 was given to a new disk without");
-    power_cut_in_checkpoint_fails_check, [Fuse], Open("the array has lost nothing, but the check");
+    power_cut_in_checkpoint_fails_check, [Fuse], Fixed;
     recover_warns_of_deleted_image, [], Fixed;
     adoption_takes_snapshots_image, [], Fixed;
     array_crash_empties_released_volume, [Fuse], Fixed;
@@ -57,7 +57,7 @@ scripts! {
     raw_disk_is_imported_decompressed, [], Fixed;
     reader_reconnects_across_revert, [], Fixed;
     start_beside_silent_host_leaves_no_visit, [], Fixed;
-    unchecked_copy_stays_the_array, [], Open("no host has crashed; the durable flush");
+    unchecked_copy_stays_the_array, [], Fixed;
     #[ignore = "needs the programs of 0.2.0"]
     upgrade_forgets_released_volumes, [], Open("the very file that the release has left is");
     #[ignore = "needs the programs of the preview"]

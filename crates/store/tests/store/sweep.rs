@@ -236,3 +236,33 @@ fn the_whole_folder_set_back_to_each_earlier_moment() {
         assert_eq!(export(&copy, &end.view), (disk.history[end.view.sequence() as usize].clone(), Vec::new()));
     }
 }
+
+#[test]
+fn a_run_of_damage_in_small_batches_costs_no_later_batch() {
+    let mut disk = Disk::new(layered(64), Settings { codec: Codec::Raw, ..Settings::default() });
+    (0..20).for_each(|address| _ = disk.write(address..address + address % 3));
+    let segment = disk.files(".log").pop().unwrap();
+    disk.take_over(disk.position());
+    disk.write(30..31);
+    disk.record();
+    let length = disk.array.file(FOLDER, &segment).unwrap().len();
+    for (start, run) in (0..length).step_by(BLOCK_BYTES).flat_map(|start| [(start, 8 << 10), (start, 64 << 10)]) {
+        let array = disk.array.fork();
+        edit_file(&array, &segment, |bytes| bytes[start..length.min(start + run)].fill(0));
+        let outcome = judge(&disk, disk.position(), &array, &format!("{run} bytes at {start}"));
+        assert!(outcome.is_at_end && outcome.refused_blocks <= run / BLOCK_BYTES, "{run} bytes at {start}");
+    }
+}
+
+#[test]
+fn a_segment_that_lacks_only_its_last_header_is_there() {
+    for (cut, is_there) in [(BLOCK_BYTES, true), (2 * BLOCK_BYTES, false)] {
+        let mut disk = Disk::new(layered(64), Settings { codec: Codec::Raw, ..Settings::default() });
+        disk.write(0..8);
+        let segment = disk.files(".log").pop().unwrap();
+        disk.take_over(disk.position());
+        let view = disk.checkpoint();
+        edit_file(&disk.array, &segment, |bytes| bytes.truncate(bytes.len() - cut));
+        assert_eq!(block_on(has_its_files(&disk.array, &view)), is_there);
+    }
+}
