@@ -49,3 +49,4 @@ pub use interface::head::{BadHead, Head, HeadFormat, MAX_REPLICAS, MarkChange, S
 pub use interface::message::{self, Message};
 pub use interface::output::{Output, Work};
 pub use interface::status::{DiskStatus, LogStatus, Role, Stats, Throttled};
+pub use state::watch::NOTICE;

@@ -5,9 +5,22 @@ use super::folders::{Storage, open_closed};
 use super::last_head::next_epoch;
 use anyhow::{Context, Result};
 use blockpool_block::{AttachmentChange, DiskRecord};
-use blockpool_disk::{Command, Head, MarkChange, Tenure, Witness};
+use blockpool_disk::{Command, Head, MarkChange, NOTICE, Tenure, Witness};
 
 impl Operator {
+    /// A lone owner may be only cut off, so it gets a notice (S15). None if the head has changed meanwhile.
+    async fn after_notice(&self, disk: &DiskRecord, head: Head) -> Result<Option<Head>> {
+        if !head.is_alone {
+            return Ok(Some(head));
+        }
+        let notice = if head.is_notice() { head.clone() } else { head.notice(next_epoch(&head, None)?) };
+        if notice != head && !self.replace_head(disk.id, Some(&head), notice.clone()).await? {
+            return Ok(None);
+        }
+        tokio::time::sleep(NOTICE).await;
+        Ok(self.heads_of(disk.id).await?.current().filter(|now| **now == notice).cloned())
+    }
+
     /// Gives the head under which the command is done. None if that takes a host, or the head has changed meanwhile.
     pub(super) async fn without_host(&self, disk: &DiskRecord, command: &Command) -> Result<Option<Head>> {
         use AttachmentChange::{Detach, HandoverFrom, HandoverTo, Retire, Save};
@@ -34,6 +47,7 @@ impl Operator {
         if change.is_some() && is_unchanged {
             return Ok(Some(head));
         }
+        let Some(head) = self.after_notice(disk, head).await? else { return Ok(None) };
         // S6, from a closed head or a rescue file.
         let mut next = match head.tenure {
             Tenure::Deleted => return Ok(None),

@@ -90,7 +90,7 @@ impl Etcd {
                 may_replace(before).await?;
             }
             self.agree_on_replicas(host, replicas).await?;
-            let id = Incarnation { host, run: rand::random() };
+            let id = Incarnation { host, run: rand::random::<std::num::NonZeroU32>().get() };
             let mut replaced = Vec::new();
             if let Some(before) = before {
                 replaced = before.replaced;

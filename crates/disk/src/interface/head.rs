@@ -172,6 +172,19 @@ impl Head {
         Head { epoch, is_alone: self.is_alone && self.owner().is_some(), format: HeadFormat::Second, ..self.clone() }
     }
 
+    /// The head that follows a lone owner's if that can't be sealed. Nobody serves it, since no daemon has its run (S15).
+    pub fn notice(&self, epoch: Epoch) -> Head {
+        let mut notice = self.renewed(epoch);
+        if let Tenure::Open { owner, .. } = &mut notice.tenure {
+            owner.run = 0;
+        }
+        notice
+    }
+
+    pub fn is_notice(&self) -> bool {
+        self.is_alone && self.owner().is_some_and(|owner| owner.run == 0)
+    }
+
     pub fn owner(&self) -> Option<Incarnation> {
         self.holders().next()
     }

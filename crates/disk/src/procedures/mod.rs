@@ -26,5 +26,6 @@ pub(crate) mod stored;
 mod strays;
 pub(crate) mod takeover;
 mod tidy;
+mod watch;
 pub(crate) mod witness;
 pub(crate) mod writes;

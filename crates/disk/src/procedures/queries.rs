@@ -6,6 +6,7 @@
 use super::array::{self, Array};
 use super::ask::{REPEAT_AFTER, ask_patiently};
 use super::stored::{Gathering, survey};
+use super::watch;
 use super::witness::look;
 use crate::interface::head::{Head, Tenure};
 use crate::interface::message::{Answer, Finding, MESSAGE_BLOCKS, Message, Query, Question};
@@ -160,6 +161,9 @@ pub(crate) async fn as_owner(disk: &Disk, epoch: Epoch, query: &Query) -> Findin
 
 /// Ends once this host is known to have been the owner at some moment since the call (S2).
 pub(crate) async fn confirm_ownership(disk: &Disk, epoch: Epoch) {
+    if disk.state().owner_of(epoch).is_some_and(|owner| owner.head.is_alone) {
+        return watch::confirm(disk, epoch).await;
+    }
     let has_lease = || disk.state().has_lease(disk, epoch);
     let leased = async {
         loop {

@@ -3,7 +3,7 @@
 use super::duty::{Duty, next_duty, next_rescue, next_resignation};
 use super::takeover::take_over;
 use super::witness::{look, read_head};
-use super::{array, logging, rescue, spare};
+use super::{array, logging, rescue, spare, watch};
 use crate::interface::command::{CommandError, Trouble};
 use crate::interface::head::{Head, Tenure};
 use crate::interface::message::Message;
@@ -33,7 +33,8 @@ pub(crate) async fn order(disk: &Disk, aim: Aim) -> Result<Head, CommandError> {
 pub(crate) async fn run(disk: Disk) {
     let orphans = race(rescue_orphans(&disk), spare::run(&disk));
     let duties = race(race(change_heads(&disk), resign(&disk)), race(start_late_owners(&disk), orphans));
-    race(race(duties, close_files(&disk)), race(review_troubles(&disk), wait_until_unused(&disk))).await;
+    let looks = race(review_troubles(&disk), watch::run(&disk));
+    race(race(duties, close_files(&disk)), race(looks, wait_until_unused(&disk))).await;
     disk.agenda.borrow_mut().retired.push(disk.id());
     let home = disk.state().last_view.take().and_then(|view| view.description().home.clone());
     let shared = disk.shared();

@@ -1,7 +1,7 @@
 //! Changes a disk's head (S6). Failover, a move, attaching, a change of peer and closing are all this one procedure.
 
 use super::inherit::{Inheritance, ask_for_rescue, inherit_confirmed, while_telling_holders};
-use super::witness::{read_head, witness};
+use super::witness::{look, read_head, witness};
 use super::{array, detour, home, logging, probe, reopen};
 use crate::interface::command::{CommandError, Trouble};
 use crate::interface::head::{Head, HeadFormat, Switches, Tenure, VmMarks};
@@ -12,6 +12,7 @@ use crate::state::log::Piece;
 use crate::state::marks::needs_write_back;
 use crate::state::owner::Owner;
 use crate::state::stream::Stream;
+use crate::state::watch::NOTICE;
 use blockpool_block::{AttachmentChange, Attachments, FolderOp, Incarnation, SessionId, Standing, TICK};
 use blockpool_store::Epoch;
 
@@ -53,10 +54,14 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
         let mut log = match aim {
             Aim::Reopen(accepted) => reopen::inherit_from_folder(disk, accepted).await?,
             Aim::Tidy { base, .. } => Inheritance::of(*base),
+            _ if head.is_notice() => wait_out_notice(disk, &head).await?,
             _ => match inherit_confirmed(disk, &head, plan.tenure == Wanted::Deleted).await {
                 // With no attachment, a holder that is only cut off can take no more writes.
                 Err(Trouble::NoHolder(_)) if plan.tenure == Wanted::Deleted => Inheritance::of(head.base),
-                Err(Trouble::NoHolder(_)) if head.is_alone => Inheritance::of(head.base),
+                Err(Trouble::NoHolder(_)) if head.is_alone => {
+                    give_notice(disk, &head).await?;
+                    return Err(Trouble::Contended.into());
+                }
                 log => log?,
             },
         };
@@ -86,6 +91,26 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
     tracing::debug!(disk = disk.id().0, epoch = next.epoch.number, tenure = ?next.tenure, "changed the head");
     spread(disk, &head, &next);
     Ok(next)
+}
+
+/// S15. The next attempt goes on from the notice.
+async fn give_notice(disk: &Disk, head: &Head) -> Result<(), Trouble> {
+    let notice = head.notice(Epoch { number: number_after(head.epoch)?, nonce: disk.io.random() });
+    rename(disk, head, &notice).await?;
+    witness(disk, &notice).await.map(drop)
+}
+
+/// Each taker waits from its own look, since it can't know how long the notice has stood.
+async fn wait_out_notice(disk: &Disk, notice: &Head) -> Result<Inheritance, Trouble> {
+    let has_ended = disk.until(|state| (state.head() != Some(notice)).then_some(()));
+    if disk.io.within(NOTICE, has_ended).await.is_some() || look(disk).await? != *notice {
+        return Err(Trouble::Contended);
+    }
+    Ok(Inheritance::of(notice.base))
+}
+
+fn number_after(epoch: Epoch) -> Result<u32, Trouble> {
+    epoch.number.checked_add(1).ok_or(Trouble::Damaged("its epochs are used up".into()))
 }
 
 /// Whether it seals the owner under a guest that works, and that is to go on. A failover or a start has nothing to lose.
@@ -118,7 +143,7 @@ fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandErro
     };
     let tenure = match aim {
         Aim::Open => Wanted::Open,
-        Aim::Own { silent } => match head.owner() {
+        Aim::Own { silent } => match head.owner().filter(|_| !head.is_notice()) {
             Some(owner) if owner != disk.io.me && Some(owner) != *silent => return Err(CommandError::OwnedBy(owner)),
             _ => Wanted::Open,
         },
@@ -205,12 +230,7 @@ fn attachments_after(head: &Head, mut change: AttachmentChange, mut seen: u32) -
 fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance) -> Result<Head, Trouble> {
     // D4.
     let newest = if let Aim::Reopen(accepted) = aim { accepted.witnessed.as_ref().unwrap_or(head) } else { head };
-    let number = newest
-        .epoch
-        .max(log.mark.epoch())
-        .number
-        .checked_add(1)
-        .ok_or(Trouble::Damaged("its epochs are used up".into()))?;
+    let number = number_after(newest.epoch.max(log.mark.epoch()))?;
     let tenure = match plan.tenure {
         Wanted::Deleted => Tenure::Deleted,
         Wanted::Closed if log.pieces.is_empty() => Tenure::Closed,

@@ -7,6 +7,7 @@ use super::mirror::{Mirror, Rescue, Sealed};
 use super::owner::{Owner, completed};
 use super::shared::{Session, Shared};
 use super::troubles::Troubles;
+use super::watch::Watch;
 use crate::interface::client::{ConnectionId, Reply, RequestId};
 use crate::interface::command::{CommandError, Prospect, Trouble};
 use crate::interface::head::{Head, MarkChange, Switches};
@@ -53,6 +54,8 @@ pub(crate) struct State {
     pub owner: Option<Owner>,
     pub mirrors: BTreeMap<Epoch, Mirror>,
     pub sealed: BTreeMap<Epoch, Sealed>,
+    /// While it serves the disk without a peer.
+    pub watch: Option<Watch>,
 
     pub connections: BTreeMap<ConnectionId, Connection>,
     /// Writes that have committed and have yet to be answered.

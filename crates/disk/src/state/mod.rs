@@ -14,3 +14,4 @@ pub(crate) mod owner;
 pub(crate) mod shared;
 pub(crate) mod stream;
 pub(crate) mod troubles;
+pub(crate) mod watch;

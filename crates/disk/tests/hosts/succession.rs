@@ -6,6 +6,7 @@ use crate::rig::Rig;
 use blockpool_block::{AttachmentChange, DiskId};
 use blockpool_disk::{Command, CommandError, Reply};
 use blockpool_store::Change;
+use std::time::Duration;
 
 fn running(hosts: usize, create: fn(&mut Rig) -> DiskId) -> (Rig, DiskId, Client) {
     let mut rig = Rig::of(hosts);
@@ -96,7 +97,61 @@ fn a_lone_owner_answers_no_read_that_it_cannot_confirm() {
     let (mut rig, _, client) = alone();
     rig.assert_written(client, 0, 4);
     rig.faults.without_etcd = vec![0];
+    rig.fail(io_error(), |_| true);
     assert!(!rig.reads_within(5, client, 4));
+    // Meanwhile the disk may have been taken, and the array may have gone back.
+    rig.mend_array();
+    assert!(!rig.reads_within(5, client, 4));
+    rig.faults.without_etcd.clear();
+    assert!(rig.reads_within(5, client, 4));
+}
+
+#[test]
+fn a_lone_owner_reads_on_while_etcd_is_down_and_then_while_the_array_is() {
+    let (mut rig, _, client) = alone();
+    rig.faults.without_etcd = vec![0];
+    rig.keeps_blocks = true;
+    rig.run(60);
+    assert!(rig.reads_within(1, client, 4));
+    rig.faults.without_etcd.clear();
+    rig.hang(|_| true);
+    rig.run(60);
+    assert!(rig.reads_within(1, client, 4));
+}
+
+/// The owner is cut off for just as long as the takeover lasts. Then it reaches only a witness that has gone back.
+#[test]
+fn a_deposed_lone_owner_believes_neither_an_old_array_nor_an_old_etcd() {
+    for (phase_millis, array_goes_back) in (0..700).step_by(100).flat_map(|it| [(it, true), (it, false)]) {
+        let mut rig = Rig::of(3);
+        rig.faults.network = Some(Box::new(|from, to, now| match from == 0 || to == 0 {
+            true => now + Duration::from_secs(3600),
+            false => now,
+        }));
+        rig.set_members([0]);
+        rig.run(5);
+        let disk = rig.create();
+        let deposed = rig.attach(0, disk);
+        rig.set_members([1, 2]);
+        rig.run_millis(5000 + phase_millis);
+        assert!(rig.head(disk).is_alone && matches!(rig.ask(deposed, read_of(0, 1)), Reply::Blocks(_)));
+
+        let (old_array, old_etcd) = (rig.array.fork(), rig.etcd.clone());
+        rig.faults.without_etcd = vec![0];
+        rig.fail(io_error(), |it| it.host == 0);
+        let successor = rig.attach(1, disk);
+        rig.write(successor, 0, 1);
+        if array_goes_back {
+            rig.array.roll_back_to(&old_array);
+            rig.mend_array();
+        } else {
+            rig.etcd = old_etcd;
+            rig.faults.without_etcd.clear();
+        }
+        let read = rig.submit(deposed, read_of(0, 1));
+        rig.run(10);
+        assert!(!matches!(rig.take_reply(read), Some(Reply::Blocks(_))), "an old block is served");
+    }
 }
 
 #[test]

@@ -50,7 +50,7 @@ scripts! {
     hung_files_stop_guest_at_takeover, [Fuse], Fixed;
     interrupted_resize_fails_later_vm, [], Fixed;
     interrupted_revert_mixes_later_backup, [], Fixed;
-    lone_owner_reads_wait_for_etcd, [], Open("is down, a cached read of a disk that");
+    lone_owner_reads_wait_for_etcd, [], Fixed;
     passing_read_error_leaves_blocks_unchecked, [], Fixed;
     #[ignore = "needs the programs of the preview"]
     previews_snapshot_is_called_damaged, [], Open("a sound snapshot of the preview's array is");
