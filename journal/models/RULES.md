@@ -58,7 +58,7 @@ and one at a time for each block. A checkpoint points to the volume only after t
 Such a checkpoint comes to count as the base of the next head.
 
 **S15. An owner without a peer.** A log with no writes may go to an owner alone. That takes no writes and has no lease, and only the base counts there, as in S14.
-So a taker may also go on from the base, with no seal.
+So a taker may also go on from the base, with no seal. The watch and the notice depend on time, so they are [simulated](../an-owner-without-a-peer.md) and not in the model.
 
 ## Attachments
 

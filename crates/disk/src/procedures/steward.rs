@@ -3,7 +3,7 @@
 use super::duty::{Duty, next_duty, next_rescue, next_resignation};
 use super::takeover::take_over;
 use super::witness::{look, read_head};
-use super::{array, logging, rescue, spare, watch};
+use super::{array, home, logging, rescue, spare, watch};
 use crate::interface::command::{CommandError, Trouble};
 use crate::interface::head::{Head, Tenure};
 use crate::interface::message::Message;
@@ -102,10 +102,9 @@ async fn wait_until_unused(disk: &Disk) {
 }
 
 async fn review_troubles(disk: &Disk) {
-    // Only a holder is told when the head names another session.
-    let needs_look = |state: &State| {
-        state.troubles.look.is_some() || state.owner.is_none() && state.troubles.unfenced(state.head()).is_some()
-    };
+    // Only a holder is told when the head names another session, and only an owner tries its fence again.
+    let unfenced = |state: &State| state.troubles.unfenced(state.head()).filter(|_| state.owner.is_none());
+    let needs_look = |state: &State| state.troubles.look.is_some() || unfenced(state).is_some();
     let unopened = |state: &State| {
         state.head().filter(|head| head.tenure == Tenure::Closed && state.troubles.folder.is_some()).cloned()
     };
@@ -114,6 +113,10 @@ async fn review_troubles(disk: &Disk) {
         disk.io.sleep(REVIEW_TROUBLES_EVERY).await;
         if needs_look(&disk.state()) {
             Box::pin(look(disk)).await.ok();
+        }
+        let unfenced = unfenced(&disk.state());
+        if let Some(session) = unfenced {
+            Box::pin(home::fence(disk, session)).await.ok();
         }
         let Some(head) = unopened(&disk.state()) else { continue };
         if Box::pin(array::open(disk, head.base)).await.is_ok() && disk.state().head() == Some(&head) {
