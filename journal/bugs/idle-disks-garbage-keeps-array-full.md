@@ -1,8 +1,14 @@
-# idle-disks-garbage-keeps-array-full
+# Idle disks' garbage keeps the array full
 
-**Found** by a model, as tester flakes. Idle disks never give up their overwritten data. So an array that is mostly garbage stays full, and other disks can't be logged or drained.
+**Found by** a model, as tester `flakes`.
 
-**Cause,** at f518cb3a. `upkeep_conditions` in crates/disk/src/procedures/logging.rs sets `is_full` only if this disk's own batch was refused. Only then does `ask_for_job` call `Writer::make_room`, which drops the slack.
-A disk that writes nothing never gets there. `step` in tidy.rs always cleans with the full slack, and no sweep visits a closed disk for lack of room.
+**How it showed.** A closed disk of 8 MiB kept 66 MiB of an array of 86 MiB, and another disk could not be drained.
 
-**Open,** and untried. The script of this name shows it.
+**Cause.** A disk gave up its slack only when its own batch was refused.
+
+**Fix.** Each host's sweeper asks for the free room every 10 s. Below 1 GiB, and below half of the array, it sends `MakeRoom` to the disks that it owns. The first host of a cell also sends it to the closed ones, which are cleaned without being opened.
+A disk that can have no such garbage keeps its head. Cleaning also stays due while the last segment of an earlier epoch could not be touched.
+
+**Cost.** One op in 10 s for each host. On a nearly full array, two looks at each closed disk and the cleaning itself. Disks are taken in a random order, and not by their garbage.
+
+**Test.** `known_issues/idle-disks-garbage-keeps-array-full`, and `an_idle_disk_gives_up_its_slack_…` in `crates/disk/tests/hosts/full.rs`.

@@ -1,7 +1,13 @@
-# idle-vm-never-frees-trimmed-space
+# An idle VM never frees trimmed space
 
-**Found** by a model, as tester array. A guest trims its data and then stays idle. The space doesn't come back while it is connected, not even after a drain.
+**Found by** a model, as tester `array`.
 
-**Cause,** at f518cb3a. The cleaner sees only what a checkpoint holds. `next_step` (disk/src/procedures/logging.rs) gives a connected layered disk a checkpoint only after 32 batches or 32,768 entries. A trim of any size is one entry. The timer for a quiet disk applies only to plain disks.
+**How it showed.** A guest trimmed all of its 1.2 GiB and stayed connected. Its folder kept that size.
 
-**Open,** and untried. The script of this name shows it.
+**Cause.** The cleaner sees only checkpoints, and a connected layered disk got one only after 32 batches.
+
+**Fix.** A disk that has been quiet for 20 s gets a checkpoint if that would make cleaning due.
+
+**Cost.** One checkpoint and one reading of the map after a large trim, also one of empty space.
+
+**Test.** `known_issues/idle-vm-never-frees-trimmed-space`, and `what_a_guest_has_trimmed_is_freed_while_it_stays_idle` in `crates/disk/tests/hosts/full.rs`.

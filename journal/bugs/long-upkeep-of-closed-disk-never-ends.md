@@ -1,7 +1,14 @@
-# long-upkeep-of-closed-disk-never-ends
+# Long upkeep of a closed disk never ends
 
-**Found** by a model, as tester array. On a slow array, cleaning a closed disk takes over five minutes. It is cancelled and begun again for ever, and the space never comes back.
+**Found by** a model, as tester `array`.
 
-**Cause,** at f518cb3a. `Sweeper::sweep_disks` (daemon/src/sweeper.rs) runs all tidying under `timeout(LOOK_EVERY, …)`, which is 300 s. Each change of the members cancels it too. A round (`clean::clean`) is all or nothing, so the next tidy deletes its copies.
+**How it showed.** On a slow array, a closed disk's folder grew by the cleaner's copies and fell back, every five minutes.
 
-**Open,** and untried. The script of this name shows it.
+**Cause.** Each look of the sweeper cancelled the work of the last, and a round of cleaning was all or nothing.
+
+**Fix.** The work outlives the look, and later looks leave that disk out. A round copies one segment's worth, or a fiftieth of the live data if that is more, and cleaning stays due until the goal is reached.
+A closed disk's write-back commits every 30 s.
+
+**Cost.** More commits, and the map is read twice for each round. That is at most as much as the round copies. Not measured.
+
+**Test.** `known_issues/long-upkeep-of-closed-disk-never-ends`, which is too long for CI, and `a_disk_is_cleaned_although_no_owner_stays_…` in `crates/store/tests/store/bounds.rs`.

@@ -2,25 +2,28 @@
 //! and the drafts of interrupted commands. The same look counts the attachments whose hosts are gone, for the metrics.
 //!
 //! A look reads etcd's entry of every disk, so only the first member of each cell does it. A disk that needs nothing
-//! costs the array nothing.
+//! costs the array nothing. When the array is nearly full, idle disks are also asked to give up their slack.
 
 use super::fence_agent::FenceAgent;
-use super::mailbox::Mailbox;
+use super::mailbox::{Event, Mailbox};
 use blockpool_array::Array;
 use blockpool_block::{Cell, DiskId, Folder, FolderOp, FolderReply, HostId, Incarnation, Map, SessionId, Set};
 use blockpool_cluster::etcd::{Etcd, EtcdError, Named, Roster};
-use blockpool_disk::{Command, Head, Tenure};
+use blockpool_disk::{Command, Head, Outcome, Tenure};
+use futures::FutureExt;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use rand::seq::SliceRandom;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
+use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 /// Guests and commands have this long to take a disk themselves.
 const PAUSE: Duration = Duration::from_secs(10);
-/// Each look ends the work of the last and begins in a new order, so disks that hang don't keep the others waiting.
+/// Each look begins in a new order, and doesn't wait for the work that earlier ones have begun. So disks that hang don't
+/// keep the others waiting.
 const LOOK_EVERY: Duration = Duration::from_secs(300);
 /// While attachments are stranded, so that their alert ends soon after the last has been replaced.
 const COUNT_STRANDED_EVERY: Duration = Duration::from_secs(30);
@@ -30,6 +33,11 @@ const ABANDONED_AT_ONCE: usize = 8;
 const CLOSED_AT_ONCE: usize = 2;
 /// A command that has lost its claim has ended long before.
 const DRAFTS_EVERY: Duration = Duration::from_secs(3600);
+/// With less free room than this, and less than half of the array, batches will soon be refused. The cleaner's copies
+/// still fit.
+const SCARCE_BYTES: u64 = 1 << 30;
+/// While room stays scarce, disks are asked for it this often.
+const ASK_FOR_ROOM_EVERY: Duration = Duration::from_secs(20);
 
 pub struct Sweeper {
     pub me: Incarnation,
@@ -45,10 +53,34 @@ pub type Stranded = BTreeMap<String, usize>;
 
 type Disks = Vec<(DiskId, Head)>;
 
+/// The disks that are being tidied, however long that takes. Dropping this ends their work.
+#[derive(Default)]
+struct Tidying(Mutex<Map<DiskId, AbortHandle>>);
+
+impl Tidying {
+    /// Waits for the work, unless the disk has some already. The work outlives this call.
+    async fn run(&self, disk: DiskId, work: impl Future<Output = ()> + Send + 'static) {
+        let (done, is_done) = oneshot::channel();
+        {
+            let mut tasks = self.0.lock().expect("nothing panics under this lock");
+            tasks.retain(|_, task| !task.is_finished());
+            tasks.entry(disk).or_insert_with(|| tokio::spawn(work.map(|()| done.send(()))).abort_handle());
+        }
+        is_done.await.ok();
+    }
+}
+
+impl Drop for Tidying {
+    fn drop(&mut self) {
+        self.0.get_mut().into_iter().flat_map(|tasks| tasks.values()).for_each(AbortHandle::abort);
+    }
+}
+
 impl Sweeper {
     pub async fn run(self, members: watch::Receiver<Arc<Roster>>) {
         tokio::select! {
             () = self.sweep_disks(members.clone()) => {}
+            () = self.ask_for_room(members.clone()) => {}
             () = self.sweep_drafts(members) => {}
         }
     }
@@ -58,6 +90,7 @@ impl Sweeper {
     }
 
     async fn sweep_disks(&self, mut members: watch::Receiver<Arc<Roster>>) {
+        let mut tidying = Tidying::default();
         loop {
             sleep(PAUSE).await;
             let roster = members.borrow_and_update().clone();
@@ -68,11 +101,12 @@ impl Sweeper {
                 (abandoned, closed)
             } else {
                 self.stranded.send_replace(Stranded::new());
+                tidying = Tidying::default();
                 Default::default()
             };
             let work = futures::future::join3(
-                self.tidy(abandoned, ABANDONED_AT_ONCE, PAUSE),
-                self.tidy(closed, CLOSED_AT_ONCE, Duration::ZERO),
+                self.tidy(&tidying, abandoned, ABANDONED_AT_ONCE, PAUSE),
+                self.tidy(&tidying, closed, CLOSED_AT_ONCE, Duration::ZERO),
                 self.keep_counting_stranded(),
             );
             tokio::select! {
@@ -117,7 +151,7 @@ impl Sweeper {
 
     /// A plain disk waits here for the fence of its last writer. Before that, a takeover could write nothing back, and
     /// would only make the disk need a reopen after a power cut.
-    async fn tidy(&self, mut disks: Disks, at_once: usize, least_each: Duration) {
+    async fn tidy(&self, tidying: &Tidying, mut disks: Disks, at_once: usize, least_each: Duration) {
         disks.shuffle(&mut rand::rng());
         let mut by_writer = Map::<Option<SessionId>, Vec<DiskId>>::default();
         disks.into_iter().for_each(|(disk, head)| by_writer.entry(head.home_writer).or_default().push(disk));
@@ -128,12 +162,57 @@ impl Sweeper {
             stream::iter(disks)
         }));
         let tidy = |disk: DiskId| async move {
-            match tokio::join!(self.mailbox.command(disk, Command::Tidy), sleep(least_each)).0 {
-                Some(Err(error)) => tracing::debug!("can't tidy disk {:016x}: {error}", disk.0),
-                _ => tracing::debug!("tidied disk {:016x}", disk.0),
-            }
+            let mailbox = self.mailbox.clone();
+            let work = async move {
+                match mailbox.command(disk, Command::Tidy).await {
+                    Some(Err(error)) => tracing::debug!("can't tidy disk {:016x}: {error}", disk.0),
+                    _ => tracing::debug!("tidied disk {:016x}", disk.0),
+                }
+            };
+            tokio::join!(tidying.run(disk, work), sleep(least_each));
         };
         fenced.flatten().for_each_concurrent(at_once, tidy).await;
+    }
+
+    /// Each host asks the disks that it owns, and the first one those that are closed (D6).
+    async fn ask_for_room(&self, members: watch::Receiver<Arc<Roster>>) {
+        let mut cleaned = Map::<DiskId, Head>::default();
+        loop {
+            sleep(PAUSE).await;
+            let Ok(FolderReply::Room(room)) = self.array.folder(FolderOp::Room).await else { continue };
+            if room.free_bytes >= SCARCE_BYTES.min(room.total_bytes / 2) {
+                cleaned.clear();
+                continue;
+            }
+            let Some(snapshot) = self.mailbox.ask(Event::Snapshot).await else { return };
+            for disk in snapshot.status.host.disks {
+                if disk.head.is_some_and(|head| head.owner() == Some(self.me)) {
+                    timeout(PAUSE, self.mailbox.command(disk.id, Command::MakeRoom)).await.ok();
+                }
+            }
+            let roster = members.borrow().clone();
+            // With no room for a checkpoint, each try would only cost a rename.
+            if self.is_first(&roster) && room.free_bytes > 0 {
+                timeout(LOOK_EVERY, self.clean_closed_disks(roster.cell, &mut cleaned)).await.ok();
+            }
+            sleep(ASK_FOR_ROOM_EVERY - PAUSE).await;
+        }
+    }
+
+    /// Skips those that still have the head with which they were `cleaned`, and those that wait for a fence.
+    async fn clean_closed_disks(&self, cell: Cell, cleaned: &mut Map<DiskId, Head>) -> Result<(), EtcdError> {
+        let (mut disks, _) = self.look().await?;
+        disks.retain(|(disk, head)| {
+            let is_idle = head.tenure == Tenure::Closed && head.home_writer.is_none();
+            is_idle && cell.contains(HostId(disk.0 as u32)) && cleaned.get(disk) != Some(head)
+        });
+        disks.shuffle(&mut rand::rng());
+        for (disk, _) in self.without_half_made(disks).await? {
+            if let Some(Ok(Outcome::Done(head))) = self.mailbox.command(disk, Command::MakeRoom).await {
+                cleaned.insert(disk, head);
+            }
+        }
+        Ok(())
     }
 
     /// Only while the holder is silent. Any other failure is left to the disk.

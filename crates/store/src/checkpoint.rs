@@ -60,6 +60,10 @@ impl Logged {
         let (entries, zeroed_blocks) = (extents.len(), zeros().map(Extent::blocks).sum());
         Logged { position, entries, zeroed_blocks, has_blocks: zeros().count() < entries }
     }
+
+    pub fn zeroed_bytes(&self) -> u64 {
+        self.zeroed_blocks.saturating_mul(BLOCK_BYTES as u64)
+    }
 }
 
 impl Checkpoint {
@@ -86,9 +90,9 @@ impl Checkpoint {
     }
 
     /// Notes the space that a batch has taken, and what its trims may have freed.
-    pub fn add_batch(&mut self, Logged { position, zeroed_blocks, has_blocks, .. }: Logged) {
+    pub fn add_batch(&mut self, batch @ Logged { position, has_blocks, .. }: Logged) {
         self.logged_bytes = self.logged_bytes.saturating_add(position.length());
-        self.freed_bytes = self.freed_bytes.saturating_add(zeroed_blocks.saturating_mul(BLOCK_BYTES as u64));
+        self.freed_bytes = self.freed_bytes.saturating_add(batch.zeroed_bytes());
         if has_blocks {
             let file = FileId::of(position);
             self.segments.retain(|segment| segment.file != file);

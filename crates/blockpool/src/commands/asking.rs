@@ -293,6 +293,7 @@ fn verb(command: &Command) -> &'static str {
         Command::Switch { .. } | Command::Alter { .. } => "change",
         Command::Drain | Command::Flush => "drain",
         Command::Tidy => "open",
+        Command::MakeRoom => "clean",
         Command::Delete => "delete",
         Command::Reopen(_) => "reopen",
     }

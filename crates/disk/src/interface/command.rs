@@ -39,6 +39,9 @@ pub enum Command {
     /// Goes on from what the folder alone gives (S10), if that is still what `Survey` has shown. Gives `Done`. The
     /// caller vouches that a holder of the head is dead, and one of etcd's head if that is another.
     Reopen(Box<Prospect>),
+    /// Has the disk give up its slack, for an array that is nearly full (D6). Gives `Done` once a closed disk has been
+    /// cleaned, or once this host has begun to clean a disk that it owns. It doesn't move the disk.
+    MakeRoom,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

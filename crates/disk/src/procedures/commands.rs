@@ -53,6 +53,7 @@ pub(crate) async fn run(disk: &Disk, command: Command) -> Result<Outcome> {
             head if head.tenure == Tenure::Closed => tidy::run(disk, head).await,
             _ => own(disk).await,
         },
+        Command::MakeRoom => tidy::make_room(disk).await,
         Command::Alter { change, seen } => alter(disk, change, seen).await,
         Command::Delete => delete(disk).await,
         Command::Reopen(accepted) => order(disk, Aim::Reopen(accepted)).await,

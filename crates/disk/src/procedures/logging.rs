@@ -2,7 +2,7 @@
 
 use super::array::{self, Array, Fingerprinting, Patient};
 use super::pass::{Rounds, is_home_awaited, is_outdated};
-use super::room::Room;
+use super::room::{self, Room};
 use super::witness::look;
 use super::{bookkeeping, home};
 use crate::interface::command::Trouble;
@@ -20,10 +20,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-/// A job that has failed is due again at once, and may be long.
+/// A job that has failed is due again at once, and may be long. Disks that have competed for room try again apart.
 const AFTER_FAILED_JOB: Duration = Duration::from_secs(2);
-/// Write-back sees only checkpoints, so a plain disk that has logged nothing for this long gets one.
-const WRITE_BACK_WHEN_QUIET_FOR: Duration = Duration::from_secs(20);
+/// Jobs see only checkpoints, so a disk that has work for one gets a checkpoint once it has logged nothing for this long.
+const UPKEEP_WHEN_QUIET_FOR: Duration = Duration::from_secs(20);
 
 enum Step {
     Alter,
@@ -105,7 +105,8 @@ fn next_step(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Step)> 
         Upkeep::Idle(_) if conditions.is_home_awaited => Some(at_once),
         _ if !owner.log.is_empty() || disk.is_leaving() => None,
         _ => {
-            let quiet_at = needs_write_back(&newest.view).then(|| owner.logged_at + WRITE_BACK_WHEN_QUIET_FOR);
+            let has_work = needs_write_back(&newest.view) || Chore::will_clean(&newest.view, disk.config.store);
+            let quiet_at = has_work.then(|| owner.logged_at + UPKEEP_WHEN_QUIET_FOR);
             state.idle_from(disk).into_iter().chain(quiet_at).min()
         }
     };
@@ -115,7 +116,7 @@ fn next_step(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Step)> 
 
 fn upkeep_conditions(disk: &Disk, state: &State, owner: &Owner) -> Option<UpkeepConditions> {
     let counted = owner.marks.as_ref()?.counted().position();
-    let is_full = state.troubles.logging == Some(Trouble::Full);
+    let is_full = state.troubles.logging == Some(Trouble::Full) || owner.owes_room;
     Some(UpkeepConditions {
         counted,
         may_write_home: home::may_write(disk, state),
@@ -224,7 +225,7 @@ impl Logger<'_> {
         // While a failed batch waits for its next try, it must not hold up the upkeep that would make room for it.
         drop((under_way, room));
         if self.raise(written, Some(batch.sequence)).await? {
-            self.owner(|owner| owner.logged_at = disk.io.now())?;
+            self.owner(|owner| (owner.logged_at, owner.owes_room) = (disk.io.now(), false))?;
             disk.admission.borrow_mut().logged(bytes);
             disk.io.stats().blocks_logged += blocks.len() as u64;
             disk.io.stats().batches += 1;
@@ -288,14 +289,7 @@ impl Logger<'_> {
 
     fn ask_for_job(&mut self, writer: &mut Writer, conditions: UpkeepConditions) -> Option<()> {
         let UpkeepConditions { counted, may_write_home, is_full, is_home_awaited } = conditions;
-        let mut job = match is_full {
-            false => writer.upkeep(counted, may_write_home),
-            // Write-back frees more than cleaning does, and needs no room for copies.
-            true if may_write_home && needs_write_back(writer.view()) => {
-                writer.upkeep(counted, true).or_else(|| writer.make_room(counted))
-            }
-            true => writer.make_room(counted).or_else(|| writer.upkeep(counted, may_write_home)),
-        };
+        let mut job = room::next_job(writer, counted, may_write_home, is_full);
         // Chores take turns, so asking again gives any other that is due.
         let is_early = self.disk.io.now() < self.fingerprint_at.get();
         let must_wait = |job: &Job| is_home_awaited && is_early && job.chore() == Chore::Fingerprint;
@@ -307,6 +301,7 @@ impl Logger<'_> {
         }
         if job.is_none() && counted == writer.view().position() && !needs_write_back(writer.view()) {
             self.disk.state().troubles.job = None;
+            self.owner(|owner| owner.owes_room = false)?;
         }
         self.owner(|owner| owner.upkeep = job.map_or(Upkeep::Idle(Some(conditions)), |job| self.spawn(job)))
     }
@@ -367,8 +362,9 @@ async fn run_job(disk: Disk, epoch: Epoch, job: Job, rounds: Rounds, fingerprint
             Upkeep::Prepared(Box::new(prepared))
         }
         Some(Err(error)) => {
+            let apart = if error == Error::Full { disk.io.some_of(AFTER_FAILED_JOB) } else { Duration::ZERO };
             disk.change(|state| state.troubles.job = Some(error.into()));
-            disk.io.sleep(AFTER_FAILED_JOB).await;
+            disk.io.sleep(AFTER_FAILED_JOB + apart).await;
             Upkeep::Idle(None)
         }
     };

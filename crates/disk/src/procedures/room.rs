@@ -1,8 +1,11 @@
-//! Keeps batches from taking the array's last room, which the cleaner needs in order to free any (D6).
+//! Keeps batches from taking the array's last room, which the cleaner needs in order to free any, and picks
+//! the work that does (D6).
 
 use super::detour::own_folder;
 use crate::state::disk::Disk;
+use crate::state::marks::needs_write_back;
 use blockpool_block::{FolderOp, FolderReply, Time};
+use blockpool_store::{Chore, Job, Position, Settings, View, Writer};
 use std::time::Duration;
 
 /// Room for a checkpoint, and for the copies of a few segments.
@@ -11,6 +14,9 @@ const RESERVE_SEGMENTS: u64 = 4;
 const RESERVE_SHARE: u64 = 16;
 /// Other disks take room too. Asking before each batch would cost a small one a third more ops.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
+
+/// A disk that takes less is not worth the checkpoints.
+const WORTH_CLEANING_BYTES: u64 = 2 << 20;
 
 /// What an owner may log before it asks the array again.
 #[derive(Default)]
@@ -32,5 +38,22 @@ impl Room {
         let left = room.free_bytes.checked_sub(reserve + bytes);
         *self = Room { bytes: left.unwrap_or(0) / 2, until: disk.io.now() + ASK_AGAIN_AFTER };
         left.is_some()
+    }
+}
+
+/// Whether the disk may have garbage that only its slack lets it keep.
+pub(super) fn may_be_made(disk: &Disk, view: &View) -> bool {
+    view.stored_bytes() >= WORTH_CLEANING_BYTES
+        && Chore::will_clean(view, Settings { slack_bytes: 0, ..disk.config.store })
+}
+
+pub(super) fn next_job(writer: &mut Writer, counted: Position, may_write_home: bool, is_full: bool) -> Option<Job> {
+    match is_full {
+        false => writer.upkeep(counted, may_write_home),
+        // Write-back frees more than cleaning does, and needs no room for copies.
+        true if may_write_home && needs_write_back(writer.view()) => {
+            writer.upkeep(counted, true).or_else(|| writer.make_room(counted))
+        }
+        true => writer.make_room(counted).or_else(|| writer.upkeep(counted, may_write_home)),
     }
 }

@@ -4,17 +4,41 @@
 //! counts by becoming the next head's base. So S11 and S13 only ever go by the base (journal/upkeep-of-closed-disks.md).
 
 use super::array::{self, Array, Patient};
-use super::home;
 use super::steward::order;
+use super::witness::look;
+use super::{home, room};
 use crate::interface::command::{CommandError, Trouble};
-use crate::interface::head::Head;
+use crate::interface::head::{Head, Tenure};
 use crate::runtime::signal::race;
 use crate::state::disk::{Aim, Disk, State};
 use crate::state::marks::needs_write_back;
 use blockpool_store::{View, Writer, delete_unneeded, has_its_files};
+use std::time::Duration;
+
+/// A step of write-back ends after this long, so that a VM's start undoes little. Each costs a rename and a write to etcd.
+const STEP_TIME: Duration = Duration::from_secs(30);
+/// A step can end only between two groups, each of so many runs of blocks.
+const GROUP_RUNS: usize = 2048;
+
+pub(crate) async fn make_room(disk: &Disk) -> Result<Head, CommandError> {
+    let owned = disk.change(|state| {
+        let owner = state.owner_of(state.serving()?.head.epoch)?;
+        owner.owes_room |= owner.view().is_some_and(|view| room::may_be_made(disk, view));
+        Some(owner.head.clone())
+    });
+    let head = if let Some(head) = owned { head } else { look(disk).await? };
+    if head.tenure != Tenure::Closed || !room::may_be_made(disk, &array::open(disk, head.base).await?) {
+        return Ok(head);
+    }
+    take_steps(disk, head, true).await
+}
+
+pub(crate) async fn run(disk: &Disk, head: Head) -> Result<Head, CommandError> {
+    take_steps(disk, head, false).await
+}
 
 /// Fails as soon as anything else changes the head.
-pub(crate) async fn run(disk: &Disk, mut head: Head) -> Result<Head, CommandError> {
+async fn take_steps(disk: &Disk, mut head: Head, is_full: bool) -> Result<Head, CommandError> {
     let turn = Some(disk.io.serial());
     disk.change(|state| state.tidier = turn);
     let mut view = array::open(disk, head.base).await?;
@@ -35,7 +59,7 @@ pub(crate) async fn run(disk: &Disk, mut head: Head) -> Result<Head, CommandErro
         // This is polled first, so no write to the home volume follows the end of the turn.
         let is_over = |state: &mut State| state.tidier != turn || state.head() != Some(&head);
         let ended = disk.until(|state| is_over(state).then_some(Err(Trouble::Contended.into())));
-        match race(ended, step(disk, &head, &view)).await? {
+        match race(ended, step(disk, &head, &view, is_full)).await? {
             Some(next) => view = next,
             None => return order(disk, Aim::Tidy { after: head.epoch, base: head.base, is_done: true }).await,
         }
@@ -43,7 +67,7 @@ pub(crate) async fn run(disk: &Disk, mut head: Head) -> Result<Head, CommandErro
 }
 
 /// None if nothing is left to do.
-async fn step(disk: &Disk, head: &Head, base: &View) -> Result<Option<View>, CommandError> {
+async fn step(disk: &Disk, head: &Head, base: &View, is_full: bool) -> Result<Option<View>, CommandError> {
     let array = Array::with_session(disk, head.home_writer);
     let deleted = delete_unneeded(&array, head.epoch, base).await?;
     disk.io.stats().files_deleted += deleted as u64;
@@ -51,7 +75,10 @@ async fn step(disk: &Disk, head: &Head, base: &View) -> Result<Option<View>, Com
     if base.checkpoint() != base.position() {
         return Ok(Some(writer.checkpoint(&array).await?));
     }
-    let Some(job) = writer.upkeep(head.base, true).filter(|_| !planted!(NoUpkeep)) else { return Ok(None) };
-    let prepared = job.run(&array).await?;
+    let Some(job) = room::next_job(&mut writer, head.base, true, is_full).filter(|_| !planted!(NoUpkeep)) else {
+        return Ok(None);
+    };
+    let ends_at = disk.io.now() + STEP_TIME;
+    let prepared = job.run_round(&array, |may_end| (!may_end || disk.io.now() < ends_at).then_some(GROUP_RUNS)).await?;
     Ok(Some(writer.commit(&array, &prepared).await?))
 }

@@ -38,6 +38,8 @@ pub(crate) struct Owner {
     /// A try at a change may be the last thing in the folder, where a reopen would find it (S10).
     pub has_stray_change: bool,
     pub upkeep: Upkeep,
+    /// Other disks need the room that its garbage takes. A disk that logs finds that out by itself (D6).
+    pub owes_room: bool,
     /// The checkpoint for which S11 has last been carried out.
     pub swept: Option<Position>,
     /// The content of blocks that the log lacks and that writes cover in part.
@@ -71,7 +73,7 @@ pub(crate) enum Upkeep {
 pub(crate) struct UpkeepConditions {
     pub counted: Position,
     pub may_write_home: bool,
-    /// Logging waits for room on the array.
+    /// This disk's logging, or another's, needs room on the array.
     pub is_full: bool,
     /// Somebody waits for a write-back.
     pub is_home_awaited: bool,
@@ -99,6 +101,7 @@ impl Owner {
             is_replacing: false,
             has_stray_change: false,
             upkeep: Upkeep::Idle(None),
+            owes_room: false,
             swept: None,
             bases: BTreeMap::new(),
             forecast: Forecast::default(),

@@ -3,7 +3,7 @@
 use crate::MIB_BLOCKS;
 use crate::rig::Rig;
 use blockpool_block::{ArrayError, FileName, Folder};
-use blockpool_disk::Command;
+use blockpool_disk::{Command, Request};
 use std::time::Duration;
 
 /// The disk never has more than 60 MiB of live data, and so stays far within its slack of 1 GiB.
@@ -98,5 +98,44 @@ fn a_plain_disk_whose_segments_have_filled_the_array_is_still_drained() {
             assert!(rig.now.since(began).as_secs() < 300, "the segments have filled the array");
         }
         assert!(rig.finish(drain).is_ok() && mib_at_home(&rig) == live_mib);
+    }
+}
+
+#[test]
+fn what_a_guest_has_trimmed_is_freed_while_it_stays_idle() {
+    let mut rig = Rig::new(3, 1 << 30, 20_000);
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    (0..40).for_each(|n| _ = rig.write(client, n * 32 * MIB_BLOCKS, 32 * MIB_BLOCKS));
+    rig.command(0, disk, Command::Drain).unwrap();
+    rig.ask(client, Request::Zero { offset: 0, length: 1280 << 20 });
+    rig.run(60);
+    assert!(rig.array.used_bytes() < 1 << 30);
+}
+
+#[test]
+fn an_idle_disk_gives_up_its_slack_whether_open_or_closed_and_is_then_left_alone() {
+    for is_closed in [false, true] {
+        let mut rig = Rig::new(3, 1 << 30, 20_000);
+        let disk = rig.create();
+        let client = rig.attach(0, disk);
+        for _ in 0..8 {
+            rig.write(client, 0, 4 * MIB_BLOCKS);
+            rig.command(0, disk, Command::Drain).unwrap();
+        }
+        if is_closed {
+            rig.disconnect(client);
+            rig.command(0, disk, Command::Drain).unwrap();
+        }
+        let make_room = |rig: &mut Rig| {
+            rig.command(0, disk, Command::MakeRoom).unwrap();
+            rig.run(10);
+            (rig.head(disk), rig.array.files(Folder::Disk(disk)))
+        };
+        let cleaned = make_room(&mut rig);
+        assert!(rig.array.used_bytes() < 7 << 20 && rig.is_closed(disk) == is_closed);
+        assert_eq!(make_room(&mut rig), cleaned);
+        let reader = rig.connect(1, disk, None);
+        rig.assert_written(reader, 0, 4 * MIB_BLOCKS);
     }
 }

@@ -6,7 +6,7 @@ scripts! {
     any_user_reads_guests_disks, [Root], Fixed;
     handover_overwrites_running_source, [], Fixed;
     small_damage_costs_later_batches, [], Fixed;
-    idle_disks_garbage_keeps_array_full, [LoopDevices], Open("busy can't be drained for lack of room");
+    idle_disks_garbage_keeps_array_full, [LoopDevices], Fixed;
     odd_resize_stops_luns_write_back, [LoopDevices], Fixed;
     backup_hangs_while_etcd_is_down, [], Open("with etcd down, the backup's read gives");
     lost_last_segment_blocks_reopen, [], Fixed;
@@ -15,7 +15,7 @@ scripts! {
     lone_host_cannot_reopen_plain_disk, [], Open("the reopen fails");
     lost_index_hangs_all_clones, [], Open("a clone's first read, after 60 s");
     restored_array_lacks_session_to_fence, [], Open("the disk can't be reopened although its");
-    idle_vm_never_frees_trimmed_space, [], Open("two minutes after a drain, a disk with no");
+    idle_vm_never_frees_trimmed_space, [], Fixed;
     parallel_restores_abort_each_other, [], Fixed;
     readers_of_closed_disks_flood_etcd, [], Open("requests to etcd, and");
     second_restore_in_place_is_refused, [], Fixed;

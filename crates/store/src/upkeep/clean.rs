@@ -6,13 +6,14 @@
 
 use super::edit::{Edit, Finding, closed_segments};
 use crate::blocks;
-use crate::checkpoint::{Checkpoint, Segment};
+use crate::checkpoint::{Checkpoint, Logged, Segment};
 use crate::error::{Error, Result};
 use crate::extent::{Extent, Slot};
 use crate::file::FileId;
 use crate::io::Io;
 use crate::map::{LayerBuilder, Map};
 use crate::output::Output;
+use crate::position::{Epoch, Position};
 use crate::segments::SegmentBuilder;
 use crate::settings::Settings;
 use crate::view::View;
@@ -23,6 +24,10 @@ const SMALLEST_SEGMENT: u64 = 64;
 
 /// However little is copied, two layers are stored twice and a header three times, each in whole blocks.
 const LEAST_ROOM_FOR_COMMIT: u64 = 8 * BLOCK_BYTES as u64;
+
+/// A round copies one segment's worth, so that little is lost with it. Reading the map twice costs as much as this
+/// fraction of the live data, so a large disk's round copies that much.
+const ROUND_SHARE: u64 = 50;
 
 fn allowance(live_bytes: u64) -> u64 {
     live_bytes.saturating_add(live_bytes / 2)
@@ -37,12 +42,24 @@ fn total<'a>(segments: impl IntoIterator<Item = &'a Segment>, settings: &Setting
 }
 
 pub(crate) fn is_due(checkpoint: &Checkpoint, settings: &Settings) -> bool {
-    let allowed = checkpoint.allowed_bytes.saturating_sub(allowance(checkpoint.freed_bytes));
-    let limit = allowed.saturating_add(settings.slack_bytes);
-    total(&checkpoint.segments, settings) > limit && !planted!(NeverCleans)
+    is_due_after(checkpoint, 0, 0, settings)
 }
 
-pub(super) async fn clean<I: Io>(output: &Output<'_, I>, view: &View) -> Result<Edit> {
+/// The same once the batches after the view's checkpoint are in the next one.
+pub(super) fn will_be_due(view: &View, settings: &Settings) -> bool {
+    let logged = view.0.trail[1..].iter().map(Position::length).sum();
+    let freed = view.0.tail.iter().map(Logged::zeroed_bytes).fold(0, u64::saturating_add);
+    // A rescue may hold trims.
+    is_due_after(&view.0.checkpoint, logged, if view.0.rescues.is_empty() { freed } else { u64::MAX }, settings)
+}
+
+fn is_due_after(checkpoint: &Checkpoint, logged: u64, freed: u64, settings: &Settings) -> bool {
+    let allowed = checkpoint.allowed_bytes.saturating_sub(allowance(checkpoint.freed_bytes.saturating_add(freed)));
+    let limit = allowed.saturating_add(settings.slack_bytes);
+    total(&checkpoint.segments, settings).saturating_add(logged) > limit && !planted!(NeverCleans)
+}
+
+pub(super) async fn clean<I: Io>(output: &Output<'_, I>, view: &View, epoch: Epoch) -> Result<Edit> {
     let (checkpoint, settings) = (&view.0.checkpoint, &output.settings);
     let map = Map::of_layers(&checkpoint.layers, &view.0.map.cache);
     let live = sum_by_segment(output, &map, |slot| slot.encoding.bytes().max(1).into()).await?;
@@ -78,16 +95,28 @@ pub(super) async fn clean<I: Io>(output: &Output<'_, I>, view: &View) -> Result<
     if is_cut_short && !dead.is_empty() {
         victims.clear();
     }
-    let evacuated = match evacuate(output, view, &map, &victims).await {
-        Ok(edit) if is_cut_short && edit.dropped.is_empty() => Err(Error::Full),
-        result => result,
+    let (round_bytes, mut later) = ((own_live / ROUND_SHARE).max(settings.segment_bytes.into()), &victims[..]);
+    let evacuated = loop {
+        let mut copied = 0;
+        let is_enough = |victim: &&Segment| {
+            copied += live_in(victim);
+            copied >= round_bytes
+        };
+        let now;
+        (now, later) = later.split_at(later.iter().position(is_enough).map_or(later.len(), |last| last + 1));
+        match evacuate(output, view, &map, now).await {
+            // Segments that can't be read must not keep the others from their turn.
+            Ok(edit) if edit.layer.is_none() && !later.is_empty() => {}
+            Ok(edit) if is_cut_short && edit.layer.is_none() => break Err(Error::Full),
+            result => break result,
+        }
     };
     let mut edit = match output.discard_on_error(evacuated).await {
         // Dropping dead segments needs no room for copies, and makes some. Cleaning stays due.
         Err(Error::Full) if !dead.is_empty() => return Ok(Edit { dropped: dead, ..Edit::on_top(view, None) }),
         result => result?,
     };
-    edit.dropped.extend(dead);
+    edit.dropped.extend(&dead);
     if is_cut_short {
         // Cleaning stays due, and the next round has more room.
         return Ok(edit);
@@ -97,7 +126,12 @@ pub(super) async fn clean<I: Io>(output: &Output<'_, I>, view: &View) -> Result<
     let bound = total(left().filter(|it| is_pinned(it)), settings).saturating_add(allowance(own_live));
     // If damage has kept this round from its goal, another would do no better until more is written.
     let reached = total(left(), settings).saturating_add(margin / 2).saturating_sub(settings.slack_bytes);
-    let finding = Finding::Allowance { allowed_bytes: bound.max(reached), freed_bytes: checkpoint.freed_bytes };
+    // This round's commit closes the last segment of an earlier epoch.
+    let open = FileId::of(view.checkpoint());
+    let closes_one = excess > 0 && open.epoch != epoch && own().any(|it| it.file == open);
+    // Cleaning stays due until the goal is reached.
+    let allowed_bytes = if later.is_empty() && !closes_one { bound.max(reached) } else { bound.saturating_sub(margin) };
+    let finding = Finding::Allowance { allowed_bytes, freed_bytes: checkpoint.freed_bytes };
     Ok(Edit { finding: Some(finding), ..edit })
 }
 

@@ -1,6 +1,6 @@
 //! Writing a plain disk's blocks back to its home volume (S13), and sampling them there (D13).
 
-use super::clean::sum_by_segment;
+use super::budget::Budget;
 use super::edit::{Edit, Finding, closed_segments};
 use crate::blocks::{self, HOME_BLOCKS};
 use crate::checkpoint::{Pass, Segment};
@@ -13,7 +13,7 @@ use crate::io::{HomeOp, Io, Purpose};
 use crate::map::{LayerBuilder, Map};
 use crate::output::Output;
 use crate::view::View;
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, FolderOp, FolderReply, Set, Volume, mix};
+use blockpool_block::{Block, BlockAddr, BlockRange, Set, Volume, mix};
 use std::cmp::Reverse;
 use std::sync::Arc;
 
@@ -61,7 +61,8 @@ pub(super) async fn write_back<I: Io>(
 
     let entries = layers[replaced.clone()].iter().map(|layer| layer.entries).sum();
     let segments = emptied_by(pass, view);
-    let only = segments_that_fit(output, segments.clone(), &map, entries).await?;
+    let mut budget = Budget::new(output, volume, segments.clone(), &map, entries).await?;
+    let only = budget.only.take();
     let (mut scan, mut layer) = (map.scan(0..BlockAddr::MAX), LayerBuilder::new(output, Some(&map)));
     let mut round = Round {
         files,
@@ -87,7 +88,8 @@ pub(super) async fn write_back<I: Io>(
                 is_unfinished = true;
                 break;
             };
-            let most = files.io.job_blocks(rest.len().min(output.settings.job_blocks as usize));
+            let most = rest.len().min(budget.next_step(files).await?);
+            let most = files.io.job_blocks(most.min(output.settings.job_blocks as usize));
             // An allocation takes time by its length, so a round must be able to end inside a long one.
             let longest = (runs.max(1) as u64).saturating_mul(ALLOCATED_BLOCKS_PER_RUN);
             if rest[0].content == Content::KeptZeros && rest[0].blocks() > longest {
@@ -99,6 +101,7 @@ pub(super) async fn write_back<I: Io>(
             let length = group_length(&rest[..most], runs);
             let group;
             (group, rest) = rest.split_at_mut(length);
+            budget.spend(group);
             layer.extend(round.write(group).await?).await?;
         }
         round.kept.extend(rest.iter().filter_map(|extent| Some(extent.content.slot()?.file)));
@@ -183,32 +186,6 @@ fn group_length(extents: &[Extent], most_runs: usize) -> usize {
         runs > most_runs.max(1) || trims > OPS_AT_ONCE
     };
     extents.iter().position(is_beyond).unwrap_or(extents.len())
-}
-
-/// The oldest segments whose live blocks take half of the array's free room, and at least one. None stands for all.
-async fn segments_that_fit<I: Io>(
-    output: &Output<'_, I>,
-    mut segments: Vec<&Segment>,
-    map: &Map,
-    entries: u64,
-) -> Result<Option<Set<FileId>>> {
-    let files = output.files;
-    if segments.is_empty() {
-        return Ok(None);
-    }
-    let Ok(FolderReply::Room(room)) = files.io.folder(FolderOp::Room, files.purpose).await else { return Ok(None) };
-    let room_blocks = room.free_bytes / 2 / BLOCK_BYTES as u64;
-    if entries <= room_blocks {
-        return Ok(None);
-    }
-    let (live, mut blocks) = (sum_by_segment(output, map, |_| 1).await?, 0);
-    segments.sort_by_key(|segment| segment.born);
-    let fitting = segments.iter().map(|segment| segment.file).take_while(|file| {
-        let before = blocks;
-        blocks += live.get(file).copied().unwrap_or(0);
-        before == 0 || blocks <= room_blocks
-    });
-    Ok(Some(fitting.collect()))
 }
 
 /// Fails if the view's position can't be opened now, or its home volume lacks a sample of the write-backs (D2, D13).

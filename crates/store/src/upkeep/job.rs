@@ -68,6 +68,11 @@ impl Chore {
         Chore::next_due(&view.0.checkpoint, &settings, may_write_home, Chore::BEFORE_WRITE_BACK, &Progress::default())
     }
 
+    /// Whether cleaning is due, or would be after a checkpoint (D6).
+    pub fn will_clean(view: &View, settings: Settings) -> bool {
+        clean::will_be_due(view, &settings)
+    }
+
     /// They take turns, so that one which keeps failing holds up no other.
     pub(crate) fn next_due(
         checkpoint: &Checkpoint,
@@ -138,7 +143,7 @@ impl Job {
         let output = Output::new(view.files(io, Purpose::Upkeep), &self.numbers, self.settings);
         let edit = match (self.chore, &view.description().home) {
             (Chore::Merge, _) => merge_layers(&output, view).await,
-            (Chore::Clean, _) => clean::clean(&output, view).await,
+            (Chore::Clean, _) => clean::clean(&output, view, self.numbers.epoch).await,
             (Chore::WriteBack, Some(home)) => home::write_back(&output, view, home, self.pass, next_runs).await,
             (Chore::Fingerprint, Some(home)) => fingerprint::next_part(&output, view, home, self.progress).await,
             (Chore::WriteBack | Chore::Fingerprint, None) => unreachable!("only a plain disk has these chores"),

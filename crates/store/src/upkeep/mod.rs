@@ -4,6 +4,7 @@
 //! checkpoint's layers, which stay at the bottom of the stack until it is committed. All that was written meanwhile
 //! lies above the edit, and so wins over it.
 
+mod budget;
 mod clean;
 mod edit;
 mod fingerprint;

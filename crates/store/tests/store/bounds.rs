@@ -176,3 +176,23 @@ pub fn memory_is_bounded_however_large_the_map() {
     println!("writing has held {writing} bytes, and reading {reading}");
     assert!(writing < 48 << 20 && reading < 12 << 20);
 }
+
+#[test]
+fn a_disk_is_cleaned_although_no_owner_stays_for_more_than_a_few_segments_copies() {
+    const BLOCKS: u64 = 8192;
+    let mut disk = Disk::new(layered(BLOCKS), scaled());
+    (0..BLOCKS).step_by(64).for_each(|start| fill(&mut disk, start..start + 64));
+    let mut trims = Cut::new(0);
+    (0..BLOCKS).step_by(16).for_each(|start| trims.zero(start..start + 12));
+    disk.append(&trims).unwrap();
+    disk.checkpoint();
+    while let Some(job) = disk.writer.upkeep(disk.position(), false) {
+        let before = disk.array.used_bytes();
+        let prepared = block_on(job.run(&disk.array)).unwrap();
+        assert!(disk.array.used_bytes() - before <= 4 * u64::from(scaled().segment_bytes));
+        block_on(disk.writer.commit(&disk.array, &prepared)).unwrap();
+        disk.take_over(disk.position());
+    }
+    disk.upkeep().unwrap();
+    assert_space(&disk, BLOCKS / 4);
+}
