@@ -13,9 +13,7 @@ The models that made and tested the fixes read these gaps in the code. None has 
 | Saves | `disk delete` and `disk release` ignore a saved VM and an overlay. A power cut within a second of a disk-only snapshot leaves its overlay unmarked |
 | Saves | A snapshot of the memory and a later save share a stamp if the save was queued behind it, or the watcher was killed |
 | Saves | A changed read-only disk goes unnoticed if etcd was down at the save, or one writer stayed attached |
-| Auto-reset | `virsh set-lifecycle-action` can hide a running desktop's shutdowns |
 | Upgrades | An idle VM that has run through the upgrade from the preview is guarded only against the hook's starts. `disk attach`, a plug and Proxmox can take its disk |
-| Resets | If a host's answer is lost just as a start interrupts a reset, the command can refuse a disk that it has reset |
 | Exports | One can step back if it ended at a rescue, or at a plain disk's checkpoint that has yet to count |
 | Old folders | A folder that loses only its last 10 s in a power cut goes unnoticed. One that has gone back and takes over 5 s for a read gets a new head |
 | Copies of the array | `recover` knows an old one only on a host that `init` or `join` has set up |
@@ -24,7 +22,6 @@ The models that made and tested the fixes read these gaps in the code. None has 
 | Frozen hosts | One that is frozen just after reading its fence mark can still send that write |
 | Imports | A raw disk that holds one container or compressed stream and only zeros besides is converted, unless it is named `.raw`. A writer that stalls for a whole import goes unnoticed |
 | Upgrades | A clone without a digest that the preview has upgraded is not served, and its release is unchecked. A slow copy of 0.2.0's array in which blocks were only overwritten passes |
-| Recovery | A disk gets the size and image of its manifest if its folder takes over 10 s to open. A mended manifest may revive a withdrawn rollout |
 | Restores | A restored qcow2 overlay doesn't bring back a deleted image that it rests on |
 
 ## Others

@@ -28,6 +28,16 @@ pub async fn remember_heir(array: &Array, name: &str, volume: VolumeId) -> Resul
     array.post_notice(&folder, &heir).await
 }
 
+/// For a release that has made no such note: whatever has the name now is taken for what it has left.
+pub async fn presume_heir(array: &Array, name: &str) -> Result<(), Error> {
+    match array.backing_of_name(name).await? {
+        Some(backing) if heirs_of(array, name).await?.is_empty() => {
+            array.post_notice(&place_of(name).0, &heir_notice(name, &backing)).await
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Whether what has the name now is known to be what its last release has left.
 pub async fn has_its_heir(array: &Array, name: &str) -> Result<bool, Error> {
     let Some(backing) = array.backing_of_name(name).await? else { return Ok(true) };
@@ -77,6 +87,11 @@ impl All {
     pub fn were_all_released(&self, name: &str) -> Option<bool> {
         let (folder, hash) = place_of(name);
         verdict(self.0.get(&folder)?, &hash)
+    }
+
+    pub fn was_any_released(&self, name: &str) -> bool {
+        let (folder, hash) = place_of(name);
+        self.0.get(&folder).is_some_and(|notices| notices.contains(&format!("{hash}.{RELEASED}")))
     }
 }
 

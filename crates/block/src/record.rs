@@ -18,6 +18,7 @@ pub struct DiskRecord {
     /// Only a plain disk has one. It has the disk's name.
     pub home: Option<Volume>,
     /// The image of a reset that has been asked for, and is not known to have been done. The next reset goes to it.
+    /// A manifest is rewritten for a rollout that waits, since no folder knows of that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_origin: Option<Image>,
     /// The other images that its folder may need: those of its snapshots, and of resets that may be under way.
@@ -43,6 +44,18 @@ impl DiskRecord {
     pub fn images(&self) -> impl Iterator<Item = ImageId> {
         let held = self.holds.iter().map(|(Hold::Folder(image) | Hold::Reset { image, .. })| *image);
         self.origin.iter().chain(&self.next_origin).map(|image| image.id).chain(held)
+    }
+
+    /// A recovery may have given the home volume another name than the folder knows, so only its size is taken.
+    pub fn with_sizes(self, size_bytes: u64, home_bytes: Option<u64>) -> DiskRecord {
+        let home = self.home.zip(home_bytes).map(|(volume, size_bytes)| Volume { size_bytes, ..volume });
+        DiskRecord { size_bytes, home, ..self }
+    }
+
+    /// The image that it rests on, and another that its next reset goes to.
+    pub fn rollout(&self) -> Option<(Option<ImageId>, ImageId)> {
+        let (from, to) = (self.origin.as_ref().map(|image| image.id), self.next_origin.as_ref()?.id);
+        (from != Some(to)).then_some((from, to))
     }
 
     /// Its claims and its manifests go by this number, as an image's go by its volume's.

@@ -47,9 +47,6 @@ pub struct Catalog {
 struct State {
     /// The last reading of each name that has been opened or attached here.
     seen: BTreeMap<String, Reading>,
-    /// Sizes that disks have shown and that their records lacked, each with its [`Head::content_since`]. An interrupted
-    /// resize leaves such a record.
-    unrecorded_sizes: BTreeMap<DiskId, (u32, u64)>,
     opening: BTreeMap<String, Weak<()>>,
     refusals: LogLimit,
 }
@@ -103,26 +100,47 @@ impl Catalog {
 
     pub fn expect(&self, record: DiskRecord) {
         self.remember_disk(record.clone(), None);
+        self.check_record(record);
+    }
+
+    /// In the background. An interrupted resize, revert or reset leaves the record's size old, and guesses go by that.
+    fn check_record(&self, record: DiskRecord) {
         let catalog = self.clone();
-        tokio::spawn(async move {
-            let look_up = timeout(WAIT_FOR_NEWS, catalog.mailbox.command(record.id, Command::LookUp));
-            if let Ok(Some(Ok(Outcome::Found(head, description)))) = look_up.await {
-                catalog.note_size(&record, &head, description.size_bytes);
+        tokio::spawn(timeout(WAIT_FOR_NEWS, async move {
+            if catalog.with_true_size(&record).await.is_some_and(|true_one| true_one != record) {
+                while !catalog.try_to_mend_size(&record).await.unwrap_or(false) {
+                    sleep(RETRY_PAUSE).await;
+                }
             }
-        });
+        }));
     }
 
-    fn note_size(&self, record: &DiskRecord, head: &Head, size_bytes: u64) {
-        if size_bytes > record.size_bytes {
-            self.state().unrecorded_sizes.insert(record.id, (head.content_since, size_bytes));
+    /// The disk is looked at after its record is read, so no command's later size is overwritten (D15).
+    async fn try_to_mend_size(&self, DiskRecord { id, name, .. }: &DiskRecord) -> Result<bool, EtcdError> {
+        let Some(stored) = self.etcd.name(name).await? else { return Ok(true) };
+        let record = match &stored.named {
+            Named::Disk(record) if record.id == *id => record,
+            _ => return Ok(true),
+        };
+        let Some(mended) = self.with_true_size(record).await else { return Ok(false) };
+        Ok(mended == *record || self.etcd.replace_disk(&stored, mended, None).await?)
+    }
+
+    async fn with_true_size(&self, record: &DiskRecord) -> Option<DiskRecord> {
+        let Outcome::Found(_, description) = self.mailbox.command(record.id, Command::LookUp).await?.ok()? else {
+            return None;
+        };
+        let home_bytes = description.home.map(|home| home.volume.size_bytes);
+        Some(record.clone().with_sizes(description.size_bytes, home_bytes)).inspect(|it| self.note_size(it))
+    }
+
+    /// For the guesses that this host makes while etcd is down.
+    pub fn note_size(&self, record: &DiskRecord) {
+        if let Some(Reading::Disk(known, _)) = self.state().seen.get_mut(&*record.name)
+            && known.id == record.id
+        {
+            *known = record.clone();
         }
-    }
-
-    /// A disk only grows until its content is replaced.
-    fn with_likely_size(&self, record: &DiskRecord, head: &Head) -> DiskRecord {
-        let shown = self.state().unrecorded_sizes.get(&record.id).copied();
-        let shown = shown.filter(|(since, _)| *since == head.content_since).map_or(0, |(_, size_bytes)| size_bytes);
-        DiskRecord { size_bytes: record.size_bytes.max(shown), ..record.clone() }
     }
 
     /// Gives the newest head that is known of the disk.
@@ -188,7 +206,7 @@ impl Catalog {
             let head = self.remember_disk(record.clone(), newest([known, witnessed.as_ref().ok().cloned().flatten()]));
             // A reset or a revert may be about to change the size, and there is no VM to let in.
             let head = head.filter(|head| !head.is_just_cleared() || asked.contains('@'));
-            match (head.map(|head| self.open_disk(&self.with_likely_size(&record, &head), head, asked)), witnessed) {
+            match (head.map(|head| self.open_disk(&record, head, asked)), witnessed) {
                 (Some(Ok((info, mut opened))), _) => {
                     *opened.guessed_size().expect("it is a disk") = Some(info.size_bytes..=info.size_bytes);
                     return Ok((info, opened));
@@ -208,7 +226,9 @@ impl Catalog {
                     return self.open_snapshot(&record, head, description, snapshot).map_err(Refusal::Final);
                 }
                 let (size_bytes, origin) = (description.size_bytes, description.origin);
-                self.note_size(&record, &head, size_bytes);
+                if size_bytes != record.size_bytes {
+                    self.check_record(record.clone());
+                }
                 let record = DiskRecord { size_bytes, origin, home: description.home.map(|it| it.volume), ..record };
                 self.remember_disk(record.clone(), Some(head.clone()));
                 self.open_disk(&record, head, asked).map_err(Refusal::Final)

@@ -503,7 +503,7 @@ pub enum DiskCommand {
         /// The disks' names
         #[arg(value_name = "NAME", required = true)]
         names: Vec<String>,
-        /// Delete an attached disk too, unless it is in use or its hosts don't answer
+        /// Delete a disk that is attached, saved or under an overlay too, unless it is in use or its hosts don't answer
         // Gains a way out for a disk that can be neither detached nor reopened. Off, since a VM may be about to start
         // on the disk. Use it when the refusal names it (journal/making-and-removing-disks.md).
         #[arg(long)]

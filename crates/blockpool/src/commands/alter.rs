@@ -3,7 +3,7 @@
 use super::Operator;
 use super::attach::IfAttached;
 use super::contacts::name_of;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_block::{DiskRecord, Token};
 use blockpool_disk::{Command, CommandError, Head, Outcome};
 use blockpool_store::{Change, Description};
@@ -23,12 +23,30 @@ impl FirstLook {
     }
 }
 
+/// The [`Head::content_since`] before a command's first try to discard that content.
+#[derive(Default)]
+pub(super) struct Tries(Option<u32>);
+
+impl Tries {
+    pub fn note(&mut self, before: &Head) {
+        self.0.get_or_insert(before.content_since);
+    }
+
+    /// A try whose answer is lost is sent again, and then finds itself overtaken. A refusal must not deny its effect.
+    pub fn explain(&self, refusal: anyhow::Error, disk: &DiskRecord, head: &Head) -> anyhow::Error {
+        if self.0.is_none_or(|since| since == head.content_since) {
+            return refusal;
+        }
+        anyhow!(
+            "disk {} may have been reset or reverted by this command, whose answer is lost; it is not tried again, since \
+             the disk has been in use since",
+            disk.name
+        )
+    }
+}
+
 /// For a reset or a revert. No hook tells of a save that is deleted, so the operator may overrule that mark.
-pub(super) fn ensure_not_kept(
-    DiskRecord { name, .. }: &DiskRecord,
-    head: &Head,
-    if_attached: IfAttached,
-) -> Result<()> {
+fn ensure_not_kept(DiskRecord { name, .. }: &DiskRecord, head: &Head, if_attached: IfAttached) -> Result<()> {
     ensure!(
         !head.marks.overlaid,
         "an overlay rests on disk {name}, and would be corrupted; commit or discard that, and boot the VM from the disk itself"
@@ -46,17 +64,18 @@ impl Operator {
     /// Only a revert minds `if_attached`.
     pub async fn alter_disk(&self, disk: &DiskRecord, change: Change, if_attached: IfAttached) -> Result<Description> {
         assert!(!matches!(change, Change::Reset { .. }));
-        let first = FirstLook::default();
+        let (first, mut tries) = (FirstLook::default(), Tries::default());
         loop {
             let head = self.head(disk).await?;
             if let Change::Revert { .. } = change {
-                self.ensure_unused(disk, &head, if_attached).await?;
-                ensure_not_kept(disk, &head, if_attached)?;
-                first.ensure_no_writer_since(disk, &head)?;
+                self.ensure_may_discard(disk, &head, if_attached, &first)
+                    .await
+                    .map_err(|refusal| tries.explain(refusal, disk, &head))?;
             }
             if let Some(description) = self.try_to_alter(disk, change.clone(), &head).await? {
                 return Ok(description);
             }
+            tries.note(&head);
         }
     }
 
@@ -79,6 +98,19 @@ impl Operator {
         updated
             .map(Some)
             .with_context(|| format!("disk {name} is changed, but run this again so that listings show it"))
+    }
+
+    /// For an operator's reset or revert.
+    pub(super) async fn ensure_may_discard(
+        &self,
+        disk: &DiskRecord,
+        head: &Head,
+        if_attached: IfAttached,
+        first: &FirstLook,
+    ) -> Result<()> {
+        self.ensure_unused(disk, head, if_attached).await?;
+        ensure_not_kept(disk, head, if_attached)?;
+        first.ensure_no_writer_since(disk, head)
     }
 
     /// For a command that is about to discard the disk's content.

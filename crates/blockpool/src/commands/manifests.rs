@@ -39,13 +39,35 @@ impl Operator {
         if found.is_some_and(is_sound) {
             return Ok(());
         }
-        // The number is taken before etcd is asked, so a disk that is removed meanwhile gets no manifest that counts.
-        let name = next_name(&self.array, disk.identity()).await?;
-        let is_named = self.etcd.name(&disk.name).await?.is_some_and(|now| now.named == Named::Disk(disk.clone()));
-        if is_named && manifests::write(&self.array, name, &Manifest::Disk(disk.clone())).await? {
+        if self.write_manifest(disk).await? {
             notice(&format!("the manifest of disk {} was not as its record, and is written again", disk.name));
         }
         Ok(())
+    }
+
+    /// Makes the manifest name the rollout that the disk waits for, or none, so that a recovery finds it.
+    pub(super) async fn save_rollout(&self, disk: &DiskRecord) -> Result<()> {
+        loop {
+            let saved = match manifests::newest(&self.array, disk.identity()).await? {
+                Some(Newest { content: Ok(Manifest::Disk(manifest)), .. }) => manifest.rollout(),
+                _ => None,
+            };
+            match self.etcd.name(&disk.name).await?.map(|now| now.named) {
+                Some(Named::Disk(now)) if now.id == disk.id && now.rollout() != saved => {
+                    self.write_manifest(&now).await?
+                }
+                _ => return Ok(()),
+            };
+        }
+    }
+
+    /// False if the record or the manifest has changed meanwhile.
+    async fn write_manifest(&self, disk: &DiskRecord) -> Result<bool> {
+        // The number is taken before etcd is asked, so a disk that is removed meanwhile gets no manifest that counts.
+        let name = next_name(&self.array, disk.identity()).await?;
+        let is_named = self.etcd.name(&disk.name).await?.is_some_and(|now| now.named == Named::Disk(disk.clone()));
+        let manifest = Manifest::Disk(DiskRecord { holds: Vec::new(), ..disk.clone() });
+        Ok(is_named && manifests::write(&self.array, name, &manifest).await?)
     }
 }
 
@@ -53,7 +75,7 @@ impl Operator {
 fn describes(manifest: &DiskRecord, disk: &DiskRecord) -> bool {
     let origins = manifest.origin.as_ref().zip(disk.origin.as_ref());
     let home = |disk: &DiskRecord| disk.home.as_ref().map(|home| (home.id, home.name.clone()));
-    (&manifest.name, home(manifest)) == (&disk.name, home(disk))
+    (&manifest.name, home(manifest), manifest.rollout()) == (&disk.name, home(disk), disk.rollout())
         && origins.is_none_or(|(then, now)| then.id != now.id || then == now)
 }
 

@@ -7,7 +7,7 @@
 use super::Operator;
 use super::folders::open_at_end;
 use anyhow::{Context, Result, bail, ensure};
-use blockpool_block::{DiskRecord, Hold, Image, Volume, VolumeName};
+use blockpool_block::{DiskRecord, Hold, Image, VolumeName};
 use blockpool_cluster::etcd::{Name, Named};
 use blockpool_disk::{Command, Head, Outcome, Tenure};
 use blockpool_store::{Description, Epoch};
@@ -71,8 +71,14 @@ impl Operator {
 
     /// False if the entry has changed since it was read, or the image `added` is gone.
     pub(super) async fn write_record(&self, stored: &Name, record: DiskRecord, added: Option<&Image>) -> Result<bool> {
-        let is_current = matches!(&stored.named, Named::Disk(stored) if *stored == record);
-        Ok(is_current || self.etcd.replace_disk(stored, record, added).await?)
+        let Named::Disk(before) = &stored.named else { unreachable!("a reading is of a disk") };
+        let ends_rollout = before.rollout().is_some() && before.rollout() != record.rollout();
+        let is_written = *before == record || self.etcd.replace_disk(stored, record, added).await?;
+        // A full array must not keep a VM from starting. The next drain of all disks mends the manifest.
+        if is_written && ends_rollout {
+            _ = self.save_rollout(before).await;
+        }
+        Ok(is_written)
     }
 
     /// The disks that may need this image. Those that an interrupted command may have left behind are looked at first.
@@ -155,8 +161,6 @@ pub(super) fn follow_folder(record: DiskRecord, description: &Description) -> Di
     let mut holds = Vec::from_iter(record.holds.iter().copied().filter(|hold| matches!(hold, Hold::Reset { .. })));
     let needed = BTreeSet::from_iter(description.images().map(|image| image.id));
     holds.extend(needed.into_iter().filter(|image| !is_origin(*image)).map(Hold::Folder));
-    // A recovery may have given the volume another name than the folder knows.
-    let grown = record.home.clone().zip(description.home.as_ref());
-    let home = grown.map(|(volume, now)| Volume { size_bytes: now.volume.size_bytes, ..volume });
-    DiskRecord { size_bytes: description.size_bytes, origin, home, holds, ..record }
+    let home_bytes = description.home.as_ref().map(|home| home.volume.size_bytes);
+    DiskRecord { origin, holds, ..record }.with_sizes(description.size_bytes, home_bytes)
 }

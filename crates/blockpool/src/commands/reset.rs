@@ -1,10 +1,10 @@
 //! Takes layered disks back to their image, or on to another (D12, D15).
 
-use super::alter::{FirstLook, ensure_not_kept};
+use super::alter::{FirstLook, Tries};
 use super::attach::IfAttached;
 use super::records::Reading;
 use super::{Operator, first_failure, notice};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::{DiskRecord, Hold, Image, ImageId, Token};
 use blockpool_disk::Head;
 use blockpool_store::Change;
@@ -40,12 +40,7 @@ impl Operator {
         }
         let reset = async |disk: &DiskRecord| {
             let first = FirstLook::default();
-            let judge = async |head: &Head| match self
-                .ensure_unused(disk, head, if_attached)
-                .await
-                .and(ensure_not_kept(disk, head, if_attached))
-                .and(first.ensure_no_writer_since(disk, head))
-            {
+            let judge = async |head: &Head| match self.ensure_may_discard(disk, head, if_attached, &first).await {
                 Ok(()) => Ok(Reset::Now),
                 Err(_) if head.switches.auto_reset && image.is_some() => Ok(Reset::Later),
                 Err(in_use) => Err(in_use),
@@ -134,13 +129,14 @@ impl Operator {
         to: Option<&Image>,
         judge: impl AsyncFn(&Head, &DiskRecord) -> Result<Reset>,
     ) -> Result<Reset> {
+        let mut tries = Tries::default();
         loop {
             // This comes before the record, which therefore shows the image of any reset that this head has begun.
             let head = self.head(disk).await?;
             let Reading { stored, mut record, .. } = self.read_disk(disk, None).await?;
             // Only an auto-reset follows a rollout later. On another disk, an interrupted command has left this.
             record.next_origin.take_if(|_| !head.switches.auto_reset);
-            let verdict = judge(&head, &record).await?;
+            let verdict = judge(&head, &record).await.map_err(|refusal| tries.explain(refusal, disk, &head))?;
             if verdict == Reset::Never {
                 self.write_record(&stored, record, None).await?;
                 return Ok(verdict);
@@ -158,9 +154,14 @@ impl Operator {
                 continue;
             }
             let change = Change::Reset { origin: Some(image) };
-            if verdict == Reset::Later || self.try_to_alter(disk, change, &head).await?.is_some() {
+            if verdict == Reset::Later {
+                let unsaved = || format!("only etcd knows of the rollout to disk {}, so run this again", disk.name);
+                return self.save_rollout(disk).await.map(|()| verdict).with_context(unsaved);
+            }
+            if self.try_to_alter(disk, change, &head).await?.is_some() {
                 return Ok(verdict);
             }
+            tries.note(&head);
         }
     }
 }

@@ -112,7 +112,7 @@ impl Operator {
     }
 
     /// Each changes whenever its name gets another writer, or other content in one step.
-    async fn versions_of(&self, names: &BTreeSet<&str>) -> Result<Versions> {
+    pub(crate) async fn versions_of(&self, names: &BTreeSet<&str>) -> Result<Versions> {
         let mut versions = Versions::new();
         for name in names {
             let facts = match self.find_name(name).await?.map(|name| name.named) {

@@ -32,6 +32,8 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
     // A save that is still owed would look like a VM that has run on.
     settle(site, |disk| wanted.iter().any(|it| it.disk == disk)).await?;
 
+    site.ledger.note_shared(vm, &operator.versions_of(&site.shared_by(domain)).await?)?;
+
     // Every disk is judged before the first is changed, so that a refusal changes nothing.
     let judge = async |wanted: &Wanted| {
         let (disk, head) = (&wanted.disk, operator.head_of(&wanted.disk).await?);

@@ -4,7 +4,6 @@ use super::domain::{Domain, Layer, Uuid};
 use super::notes::Stage;
 use super::stamp::{Stamp, Way};
 use crate::commands::Parting;
-use crate::manager::background::log;
 use crate::manager::ending::end_each;
 use crate::manager::ledger::{Held, Step};
 use crate::manager::site::Site;
@@ -19,7 +18,9 @@ const ASK_ETCD_FOR: Duration = Duration::from_secs(5);
 
 pub async fn release(site: &Site, domain: &Domain, reason: &str) -> Result<()> {
     let is_save = matches!(reason, "saved" | "-") && !domain.stamp.tokens.is_empty();
-    let shared = if is_save { version_of_shared(site, domain).await } else { 0 };
+    let may_have_copy =
+        domain.stamp.serial.is_some_and(|serial| site.ledger.may_have_copy(&domain.uuid, serial).unwrap_or(true));
+    let shared = if is_save && !may_have_copy { version_of_shared(site, domain).await } else { None };
     let has_never_run = |stage| match stage {
         Stage::Restoring => true,
         Stage::Booting => reason == "failed",
@@ -30,16 +31,16 @@ pub async fn release(site: &Site, domain: &Domain, reason: &str) -> Result<()> {
 }
 
 /// It becomes part of the saved memory's name, so that a restore notices a change of a disk that the VM only reads.
-async fn version_of_shared(site: &Site, domain: &Domain) -> u64 {
+async fn version_of_shared(site: &Site, domain: &Domain) -> Option<u64> {
     let shared = site.shared_by(domain);
     if shared.is_empty() {
-        return 0;
+        return Some(0);
     }
     let own = Vec::from_iter(site.named_sources(domain).map(|source| &*source.disk));
     let version = timeout(ASK_ETCD_FOR, async { site.operator().await?.version_for_save(&own, &shared).await }).await;
-    version.unwrap_or_else(|elapsed| Err(elapsed.into())).unwrap_or_else(|error| {
-        log(&format!("a restore of VM {} won't notice a change of its read-only disks: {error:#}", domain.uuid));
-        0
+    version.ok().and_then(Result::ok).or_else(|| {
+        let known = site.ledger.shared_at_arrival(&domain.uuid).ok()?;
+        shared.iter().try_fold(0, |sum, name| Some(sum ^ known.get(*name)?))
     })
 }
 
@@ -60,8 +61,7 @@ async fn end_run(
     has_never_run: impl Fn(Stage) -> bool,
     step: impl Fn(&Held) -> Step,
 ) -> Result<()> {
-    site.ledger.set_watcher(vm, None)?;
-    site.ledger.set_uncopied(vm, None)?;
+    site.ledger.forget_run(vm)?;
     let unstarted = site.ledger.unstarted(vm)?;
     let undo = |held: &Held| unstarted.partings.get(&held.token).filter(|_| has_never_run(unstarted.stage)).copied();
     let steps =
@@ -70,13 +70,20 @@ async fn end_run(
     site.ledger.drop_unstarted(vm)
 }
 
-fn step_for(site: &Site, domain: &Domain, held @ Held { disk, token }: &Held, reason: &str, shared: u64) -> Step {
+/// Without the version of the `shared` disks, a save is restored only once the operator has confirmed it.
+fn step_for(
+    site: &Site,
+    domain: &Domain,
+    held @ Held { disk, token }: &Held,
+    reason: &str,
+    shared: Option<u64>,
+) -> Step {
     let source = site.named_sources(domain).find(|source| source.disk == *disk);
     let is_overlaid = source.is_some_and(|source| source.layer == Layer::Backing);
     let marks = MarkChange { overlaid: is_overlaid.then_some(true), ..MarkChange::NONE };
     let ended = Parting { marks, ..Parting::default() };
     let memory = domain.stamp.memory(disk).filter(|_| source.is_some() && domain.stamp.token(disk) == Some(*token));
-    let memory = memory.map(|memory| Token(memory.0 ^ shared));
+    let memory = memory.map(|memory| shared.map_or(*token, |shared| Token(memory.0 ^ shared)));
     let is_being_copied_to =
         domain.announcement.as_ref().is_some_and(|it| it.way == Way::Migration && it.from.token(disk).is_none());
     Step::Part(match reason {

@@ -5,6 +5,9 @@
 //! | `announced/SERIAL` | That this host has made the announcement, and no `prepare` has used its tokens |
 //! | `unstarted/UUID` | How to give the disks back, from before their attach until the guest runs |
 //! | `watcher/UUID` | The number of the one process that is to watch the VM |
+//! | `watching/NUMBER` | Nothing. That process has it locked for as long as it lives |
+//! | `outrun/UUID` | The serial number of a stamp under which the guest has run on after its memory may have been copied |
+//! | `shared/UUID` | The versions that the VM's read-only disks had when it came here |
 //! | `uncopied/UUID` | The serial number of a stamp that no copy of the memory had when libvirt ceased to tell events |
 //! | `stand-ins/UUID` | The tokens of restores that failed under a release before 0.3.0 |
 
@@ -13,8 +16,10 @@ use crate::commands::Parting;
 use crate::manager::ledger::{Ledger, get, put, remove, unless_missing};
 use anyhow::Result;
 use blockpool_block::Token;
+use blockpool_cluster::etcd::Versions;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::fs::File;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Unstarted {
@@ -69,7 +74,47 @@ impl Ledger {
 
     pub fn set_watcher(&self, vm: &Uuid, number: Option<u64>) -> Result<()> {
         let path = self.path("watcher", vm);
+        self.watcher(vm)?.into_iter().try_for_each(|earlier| remove(&self.path("watching", earlier)))?;
         number.map_or_else(|| remove(&path), |number| put(&path, &number))
+    }
+
+    /// The file gets its name only once it is locked.
+    pub fn begin_watching(&self, number: u64) -> Result<File> {
+        let path = self.path("watching", number);
+        let draft = path.with_added_extension("draft");
+        put(&draft, &())?;
+        let file = File::open(&draft)?;
+        file.lock()?;
+        std::fs::rename(draft, path)?;
+        Ok(file)
+    }
+
+    /// Whether an earlier copy of the VM's memory may have this serial number too, since the watcher was killed or late.
+    pub fn may_have_copy(&self, vm: &Uuid, serial: u64) -> Result<bool> {
+        if let Some(path) = self.watcher(vm)?.map(|number| self.path("watching", number))
+            && unless_missing(&path, File::open(&path))?.is_some_and(|file| file.try_lock().is_ok())
+        {
+            return Ok(true);
+        }
+        Ok(get(&self.path("outrun", vm))? == Some(serial))
+    }
+
+    pub fn note_outrun(&self, vm: &Uuid, serial: u64) -> Result<()> {
+        put(&self.path("outrun", vm), &serial)
+    }
+
+    pub fn shared_at_arrival(&self, vm: &Uuid) -> Result<Versions> {
+        get(&self.path("shared", vm)).map(Option::unwrap_or_default)
+    }
+
+    pub fn note_shared(&self, vm: &Uuid, versions: &Versions) -> Result<()> {
+        put(&self.path("shared", vm), versions)
+    }
+
+    /// Dismisses the VM's watcher too.
+    pub fn forget_run(&self, vm: &Uuid) -> Result<()> {
+        self.set_watcher(vm, None)?;
+        ["uncopied", "outrun", "shared"].iter().try_for_each(|folder| remove(&self.path(folder, vm)))
     }
 
     pub fn uncopied(&self, vm: &Uuid) -> Result<Option<u64>> {

@@ -29,6 +29,7 @@ pub async fn plug(config: &Path, vm: &str, request: &DiskXml, is_persistent: boo
     // The VM has had this disk before, if it has been unplugged. It then gets back what it has written.
     let earlier = Vec::from_iter(site.ledger.held(&uuid)?.into_iter().filter(|earlier| earlier.disk == *disk));
     end(&site, &uuid, earlier.clone(), Step::Detach).await?;
+    operator.ensure_can_start(disk).await?;
     let head = operator.head_of(disk).await?;
     let is_its_own = earlier.iter().any(|earlier| head.attachments.last_writer == Some(earlier.token));
 

@@ -77,6 +77,10 @@ pub fn attach_device(vm: &Uuid, xml: &str, is_persistent: bool) -> Result<(), Vi
     run(&["attach-device", scope, "--domain", &vm.to_string(), "--file", "/dev/stdin"], xml).map(drop)
 }
 
+pub fn end_at_poweroff(vm: &Uuid) -> Result<(), VirshError> {
+    run(&["set-lifecycle-action", "--live", "--domain", vm, "--type", "poweroff", "--action", "destroy"], "").map(drop)
+}
+
 pub fn live_xml(vm: &Uuid) -> Result<String, VirshError> {
     run(&["dumpxml", "--domain", &vm.to_string()], "")
 }
@@ -104,6 +108,7 @@ pub fn gives_reasons() -> bool {
 pub enum Event {
     /// Each copy of the memory ends with the guest paused.
     Paused,
+    Resumed,
     MemoryMayBeCopied,
     XmlMayHaveChanged,
 }
@@ -127,6 +132,9 @@ impl Events {
             match line.split('\'').nth(1) {
                 // Not "Suspended Migrated": a call would then hold one of the threads that libvirt needs to end the VM.
                 Some("lifecycle") if line.ends_with("Suspended Paused") => return Ok(Event::Paused),
+                Some("lifecycle") if line.rsplit(':').next().is_some_and(|it| it.starts_with(" Resumed")) => {
+                    return Ok(Event::Resumed);
+                }
                 Some("job-completed") => return Ok(Event::MemoryMayBeCopied),
                 Some("metadata-change" | "device-added" | "device-removed" | "block-job-2") => {
                     return Ok(Event::XmlMayHaveChanged);

@@ -56,7 +56,16 @@ fn live_domain(vm: &Uuid) -> Result<Domain> {
 
 pub async fn watch(config: &Path, vm: &Uuid, root: &Path, number: u64, may_be_incoming: bool) -> Result<()> {
     let site = Site::load(config, Manager::Libvirt)?;
-    let mut watcher = Watcher { site: &site, vm, root, number, left: BTreeSet::new(), overlaid: BTreeSet::new() };
+    let _lock = site.ledger.begin_watching(number)?;
+    let mut watcher = Watcher {
+        site: &site,
+        vm,
+        root,
+        number,
+        left: BTreeSet::new(),
+        overlaid: BTreeSet::new(),
+        persistent: BTreeSet::new(),
+    };
     while watcher.is_wanted()? {
         let work = async {
             if may_be_incoming {
@@ -83,6 +92,8 @@ struct Watcher<'a> {
     left: BTreeSet<Token>,
     /// The tokens whose disks this process has marked so.
     overlaid: BTreeSet<Token>,
+    /// The disks that had no auto-reset when the VM was found to restart at a poweroff.
+    persistent: BTreeSet<String>,
 }
 
 impl Watcher<'_> {
@@ -159,8 +170,10 @@ impl Watcher<'_> {
                 _ if !self.is_wanted()? => {}
                 None if may_have_missed => (serial, may_have_missed) = (self.catch_up(serial)?, false),
                 Some(Ok(Event::Paused)) if virsh::is_paused_by_user(vm)? => {}
-                Some(Ok(Event::Paused | Event::MemoryMayBeCopied)) => serial = restamp(site, vm)?,
-                Some(Ok(Event::XmlMayHaveChanged)) | None => {}
+                Some(Ok(Event::Paused | Event::MemoryMayBeCopied)) => {
+                    serial = self.restamp_after_copy(serial, &mut events).await?
+                }
+                Some(Ok(Event::XmlMayHaveChanged | Event::Resumed)) | None => {}
                 Some(Err(error)) => {
                     site.ledger.set_uncopied(vm, if may_have_missed { self.catch_up(serial)? } else { serial })?;
                     return Err(error.into());
@@ -168,6 +181,29 @@ impl Watcher<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A save that was waiting in libvirt may come before the new stamp, so the ledger is told if the guest runs on.
+    async fn restamp_after_copy(&self, mut copied: Option<u64>, events: &mut Events) -> Result<Option<u64>> {
+        let mut is_due = true;
+        while std::mem::take(&mut is_due) && self.is_wanted()? {
+            let (stamp, vm) = (next_stamp(self.site, self.vm)?, self.vm.clone());
+            let xml = stamp.to_xml()?;
+            let mut setting = tokio::task::spawn_blocking(move || virsh::set_stamp(&vm, &xml));
+            loop {
+                tokio::select! {
+                    biased;
+                    Ok(event) = events.next() => match (event, copied) {
+                        (Event::Resumed, Some(copied)) => self.site.ledger.note_outrun(self.vm, copied)?,
+                        (Event::Paused | Event::MemoryMayBeCopied, _) => is_due = true,
+                        _ => {}
+                    },
+                    set = &mut setting => break set??,
+                }
+            }
+            copied = stamp.serial;
+        }
+        Ok(copied)
     }
 
     /// For a time without events, before which no copy of the memory had this serial number. Gives one that none has now.
@@ -190,9 +226,21 @@ impl Watcher<'_> {
         if !self.is_wanted()? {
             return Ok(domain.stamp);
         }
+        if !domain.restarts_on_poweroff {
+            self.persistent.clear();
+        }
         let gone = held.iter().filter(|(disk, _)| wanted.iter().all(|it| it.disk != **disk));
         self.left.extend(gone.map(|(_, token)| token));
         for Wanted { disk, name, layer } in wanted {
+            // A boot refuses that setting, since it hides each shutdown from the hook.
+            if domain.restarts_on_poweroff && layer.is_written() && !self.persistent.contains(&disk) {
+                if site.operator().await?.head_of(&disk).await?.switches.auto_reset {
+                    virsh::end_at_poweroff(vm)?;
+                    log(&format!("VM {vm} ends at its next poweroff after all, since disk {disk} has auto-reset"));
+                } else {
+                    self.persistent.insert(disk.clone());
+                }
+            }
             let mut own = held.get(&disk).copied();
             // A new token of a disk that has stayed in the VM is another VM's.
             if own.is_none_or(|own| self.left.contains(&own))
@@ -217,9 +265,13 @@ impl Watcher<'_> {
     }
 }
 
+fn next_stamp(site: &Site, vm: &Uuid) -> Result<Stamp> {
+    Ok(Stamp { cannot_migrate: !virsh::gives_reasons(), ..Stamp::new(site.ledger.tokens(vm)?) })
+}
+
 /// Gives the new serial number.
 pub fn restamp(site: &Site, vm: &Uuid) -> Result<Option<u64>> {
-    let stamp = Stamp { cannot_migrate: !virsh::gives_reasons(), ..Stamp::new(site.ledger.tokens(vm)?) };
+    let stamp = next_stamp(site, vm)?;
     virsh::set_stamp(vm, &stamp.to_xml()?)?;
     Ok(stamp.serial)
 }

@@ -31,11 +31,13 @@ case $3 in
     domuuid) cat uuid ;;
     domid) echo 7 ;;
     destroy) touch "destroyed-$last" ;;
-    domstate) cat state ;;
+    domstate) [ ! -e kill-caller ] || kill -9 $PPID; cat state ;;
     domjobinfo) echo "Job type: $(cat job || echo None)   "; echo "$4" >>asked ;;
-    metadata) echo "$last" | sed 's|<attachments|& xmlns="urn:blockpool:libvirt:1"|' >next.$$ && mv next.$$ metadata ;;
+    set-lifecycle-action) echo "<on_poweroff>$last</on_poweroff>" >actions ;;
+    metadata) while [ -e busy ]; do sleep 0.05; done
+        echo "$last" | sed 's|<attachments|& xmlns="urn:blockpool:libvirt:1"|' >next.$$ && mv next.$$ metadata ;;
     dumpxml) echo "<domain><name>vm</name><uuid>$(cat uuid)</uuid><metadata>$(cat metadata)</metadata>"
-        echo "<devices>$(cat devices device)</devices></domain>" ;;
+        echo "$(cat actions)<devices>$(cat devices device)</devices></domain>" ;;
     event) exec tail --follow=name events ;;
     attach-device) [ ! -e device ] || { echo 'error: the target is in use' >&2; exit 1; }; cat >device ;;
 esac

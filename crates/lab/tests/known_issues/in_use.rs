@@ -14,4 +14,5 @@ scripts! {
     old_vm_takes_new_token_by_name, [Qemu], Fixed;
     deactivation_on_target_strands_vm, [Qemu], Fixed;
     two_full_clones_break_each_other, [], Fixed;
+    reset_denies_what_it_has_done, [], Fixed;
 }

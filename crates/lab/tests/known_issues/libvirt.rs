@@ -95,4 +95,14 @@ scripts! {
     upgraded_vm_has_no_watcher, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     second_blockcopy_loses_save, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    delete_takes_saved_vms_disk, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    snapshot_passes_for_unwatched_save, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    snapshot_passes_for_waiting_save, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    save_without_etcd_forgets_read_only_disk, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    lifecycle_action_skips_auto_reset, [Namespaces, Qemu], Fixed;
 }

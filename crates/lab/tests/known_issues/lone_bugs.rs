@@ -59,7 +59,7 @@ scripts! {
     start_beside_silent_host_leaves_no_visit, [], Fixed;
     unchecked_copy_stays_the_array, [], Fixed;
     #[ignore = "needs the programs of 0.2.0"]
-    upgrade_forgets_released_volumes, [], Open("the very file that the release has left is");
+    upgrade_forgets_released_volumes, [], Fixed;
     #[ignore = "needs the programs of the preview"]
     upgrade_passes_silent_preview_daemons, [], Fixed;
 }

@@ -53,7 +53,7 @@ scripts! {
     one_zeroing_fills_the_array, [LoopDevices], Fixed;
     reader_past_reverted_end_raises_alarm, [], Fixed;
     old_etcd_lets_a_waiting_disks_image_go, [], Fixed;
-    recovery_forgets_rollout, [], Open("the rollout is forgotten");
+    recovery_forgets_rollout, [], Fixed;
     idle_disk_needs_reopen, [], Fixed;
     unused_disk_comes_to_need_a_reopen, [], Fixed;
     unused_disk_is_written_back_after_the_fence, [], Fixed;

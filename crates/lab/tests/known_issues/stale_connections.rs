@@ -13,4 +13,5 @@ scripts! {
     restored_etcd_crashes_grown_vm, [], Fixed;
     released_volume_stays_locked, [], Fixed;
     readers_reconnect_to_other_content, [], Fixed;
+    interrupted_revert_leaves_old_record, [], Fixed;
 }

@@ -58,7 +58,11 @@ impl Disks {
             true => DiskRecord { holds: images.iter().map(|it| Hold::Folder(it.id)).collect(), ..disk.record.clone() },
             false => disk.record.clone(),
         };
-        self.for_etcd().map(record).collect()
+        let without_lost_rollout = |mut record: DiskRecord| {
+            record.next_origin = record.next_origin.and_then(|next| images.iter().find(|it| it.id == next.id).cloned());
+            record
+        };
+        self.for_etcd().map(record).map(without_lost_rollout).collect()
     }
 
     pub fn heads(&self) -> Vec<(DiskId, Head)> {
@@ -155,7 +159,13 @@ async fn look(array: &Array, record: DiskRecord, roll: &Roll, folder_is_current:
         Err(_) => None,
     };
     let head = head.ok().filter(|_| is_old == Some(false));
-    Disk { is_undescribed: described.is_none(), record: described.unwrap_or(record), head, state }
+    let (is_undescribed, saved) = (described.is_none(), record.rollout());
+    let mut record = described.unwrap_or(record);
+    // The command that has finished or withdrawn a rollout may have been interrupted before it wrote a manifest.
+    if saved.is_none() || saved != record.rollout() || head.as_ref().is_some_and(|head| !head.switches.auto_reset) {
+        record.next_origin = None;
+    }
+    Disk { is_undescribed, record, head, state }
 }
 
 async fn by_folder(array: &Array, record: &DiskRecord, head: &Head) -> Option<DiskRecord> {

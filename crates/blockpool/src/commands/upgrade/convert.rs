@@ -76,6 +76,7 @@ pub async fn upgrade(config: &Config, lost_etcd: LostEtcd, bars: Bars) -> Result
     let convert = async |it| convert(it).await.with_context(|| format!("can't upgrade disk {}", it.disk.volume));
     let rest = async {
         marker.raise()?;
+        super::released::note_released_volumes(&array, folder).await;
         let conversions = stream::iter(Vec::from_iter(disks.iter().map(convert))).buffer_unordered(DISKS_AT_ONCE);
         let mut converted = Vec::new();
         first_failure(conversions.map(|result| result.map(|disk| converted.push(disk))).collect().await)?;

@@ -6,6 +6,7 @@ mod first_version;
 mod old_disk;
 mod preview;
 mod redo_log;
+mod released;
 mod survey;
 
 pub use convert::upgrade;

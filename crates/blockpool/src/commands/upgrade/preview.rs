@@ -1,10 +1,11 @@
 //! The upgrade from the preview of 0.3.0. All that it has stored is read as it is, so only the marker changes. That locks
 //! its programs out, which would take a new head for damage.
 
+use super::released::note_released_volumes;
 use super::survey::{LostEtcd, MEMBERS_END_WITHIN, ensure_daemons_have_stopped};
 use crate::commands::notice;
 use anyhow::{Context, Result, bail, ensure};
-use blockpool_array::MarkerFile;
+use blockpool_array::{Array, MarkerFile};
 use blockpool_cluster::etcd::{Etcd, EtcdError};
 use blockpool_config::Config;
 use std::path::Path;
@@ -32,6 +33,7 @@ pub(super) async fn upgrade(config: &Config, folder: &Path, marker: &MarkerFile,
     // A daemon that is paused or cut off from etcd is no member.
     ensure_daemons_have_stopped(folder, marker.cluster())?;
     marker.raise().context("can't write the array's marker")?;
+    note_released_volumes(&Array::new(&config.array, Some(marker.cluster())), folder).await;
     notice(&format!("The array is upgraded. {next}"));
     Ok(())
 }

@@ -151,3 +151,14 @@ fn a_rollout_spares_the_disk_under_an_overlay_although_its_vm_has_ended_with_no_
     cluster.ok(&format!("disk reset {} --to v101", DISKS[0]));
     assert_eq!(bytes_of_disks(&cluster)[0], 1);
 }
+
+#[test]
+fn a_running_desktop_is_not_left_to_restart_at_its_poweroff() {
+    let cluster = cluster_of_clones();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS);
+    libvirt.start();
+    libvirt.put("actions", "<on_poweroff>restart</on_poweroff>");
+    libvirt.put("run/libvirt/qemu/vm.xml", "");
+    let actions = || fs::read_to_string(libvirt.folder.join("actions")).unwrap();
+    wait_until("the action is set back", || actions().contains("destroy"));
+}

@@ -287,3 +287,63 @@ fn an_idle_vm_keeps_its_disks_through_an_upgrade_from_the_last_release() {
     wait_until("the disks are detached", || is_detached(&cluster));
     second.launch(Some("restore"), &saved).unwrap();
 }
+
+#[test]
+fn a_saved_vms_disk_is_deleted_only_by_force() {
+    let cluster = cluster();
+    let [saved, stopped] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS[host..=host]));
+    saved.start();
+    saved.save();
+    stopped.start();
+    stopped.release("shutdown");
+    assert!(cluster.fails(&format!("disk delete {}", DISKS[0])).contains("a saved VM may need"));
+    cluster.ok(&format!("disk delete {} --force", DISKS[0]));
+    cluster.ok(&format!("disk delete {}", DISKS[1]));
+}
+
+#[test]
+fn a_snapshot_of_the_memory_does_not_pass_for_a_save_that_was_waiting_behind_it() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let snapshot = libvirt.start();
+    libvirt.put("busy", "");
+    libvirt.tell("lifecycle", "Suspended Paused");
+    libvirt.tell("lifecycle", "Resumed Unpaused");
+    let note = cluster.socket(0).with_added_extension("libvirt").join("outrun").join(UUID);
+    wait_until("the watcher has seen the guest run on", || note.exists());
+    assert_eq!(libvirt.save(), snapshot);
+    fs::remove_file(libvirt.folder.join("busy")).unwrap();
+    assert_refused(libvirt.launch(Some("restore"), &snapshot), "confirm-save");
+}
+
+#[test]
+fn a_save_after_the_watchers_death_must_be_confirmed() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let snapshot = libvirt.start();
+    libvirt.put("kill-caller", "");
+    libvirt.tell("lifecycle", "Suspended Paused");
+    let watching = cluster.socket(0).with_added_extension("libvirt").join("watching");
+    let lock = fs::File::open(fs::read_dir(watching).unwrap().next().unwrap().unwrap().path()).unwrap();
+    wait_until("the watcher has ended", || lock.try_lock().is_ok());
+    lock.unlock().unwrap();
+    fs::remove_file(libvirt.folder.join("kill-caller")).unwrap();
+    assert_eq!(libvirt.save(), snapshot);
+    assert_refused(libvirt.launch(Some("restore"), &snapshot), "confirm-save");
+}
+
+#[test]
+fn a_restore_judges_a_read_only_disk_although_etcd_was_down_at_the_save() {
+    let cluster = cluster();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[1..]);
+    libvirt.devices = libvirt.devices.replace("@vm", "").replace("</disk>", "<readonly/></disk>");
+    libvirt.add_disk(DISKS[0], &[]);
+    let saved = libvirt.start();
+    cluster.kill(Node::Etcd(0)).unwrap();
+    libvirt.release("saved");
+    cluster.restart(Node::Etcd(0)).unwrap();
+    wait_until("the disk is detached", || is_detached(&cluster));
+    libvirt.release_with(&libvirt.calls(&libvirt.xml(&saved), &["restore", "prepare"]).unwrap(), "failed");
+    cluster.write(2, DISKS[1], 0, &[2; 512]);
+    assert_refused(libvirt.launch(Some("restore"), &saved), &format!("or {} {CHANGED}", DISKS[1]));
+}

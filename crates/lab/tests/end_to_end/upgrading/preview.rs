@@ -84,3 +84,19 @@ fn its_array_alone_is_sound_and_is_recovered() {
     cluster.ok("recover");
     start_and_assert_all_is_whole(&cluster);
 }
+
+#[test]
+fn a_volume_that_was_released_before_the_upgrade_is_adopted_again() {
+    let cluster = unpacked_from(ARCHIVE);
+    // As if that disk had been released, and not deleted.
+    let rename = ["-name", "*.deleted", "-exec", "sh", "-c", r#"mv "$0" "${0%.*}.released""#, "{}", ";"];
+    tool("find").arg(cluster.path("stopped")).args(rename).succeeds();
+    cluster.file("stopped/gone", &[7; 65536]);
+    go_back_to(&cluster, "stopped", Some("stopped"));
+    cluster.etcdctl().args(["put", "/blockpool/former-disks/gone", r#"{"was_released":true}"#]).succeeds();
+    cluster.etcdctl().args(["del", "--prefix", "/blockpool/hosts/"]).succeeds();
+    cluster.ok("upgrade");
+    cluster.start_all_hosts().unwrap();
+    cluster.ok("disk adopt gone");
+    cluster.assert_holds(1, "gone", &[7; 65536]);
+}
