@@ -135,7 +135,7 @@ impl Catalog {
     }
 
     /// For the guesses that this host makes while etcd is down.
-    pub fn note_size(&self, record: &DiskRecord) {
+    fn note_size(&self, record: &DiskRecord) {
         if let Some(Reading::Disk(known, _)) = self.state().seen.get_mut(&*record.name)
             && known.id == record.id
         {

@@ -4,10 +4,11 @@
 //! caller reaches the background thread, on which guests' reads of the array depend, only with a certificate (R30).
 
 use super::acceptor::{Heard, accept_forever};
-use super::access::Transport;
+use super::access::{Access, Transport};
 use super::catalog::{Catalog, RETRY_PAUSE};
 use super::home_locks::HomeLocks;
 use super::mailbox::{Event, Mailbox};
+use super::migrations::Migrations;
 use super::opened::Opened;
 use super::users::{Note, Process, Reading, Stage, Users};
 use blockpool_array::Array;
@@ -40,6 +41,7 @@ pub struct Handshakes {
     pub array: Array,
     pub home_locks: HomeLocks,
     pub users: Users,
+    pub migrations: Arc<Migrations>,
     /// That of the client which this copy serves.
     pub process: Option<Process>,
     /// The same, over TCP.
@@ -183,6 +185,7 @@ impl Handshakes {
         let opening = self.catalog.opening(withdrawn);
         let mut status = self.mailbox.ask(Event::Snapshot).await?.status;
         opening.into_iter().for_each(|(name, count)| *status.clients.entry(name).or_default() += count);
+        self.users.idle().into_iter().for_each(|name| *status.clients.entry(name).or_default() += 1);
         Some(Answer::Status(Box::new(status)))
     }
 
@@ -233,20 +236,23 @@ impl Handshakes {
             opened.home_lock = Some(self.home_locks.take(home).await?);
         }
         let (process, token) = (self.process, opened.access.token());
-        if let Some(disk) = opened.disk() {
+        // Nothing would ever show that such a reader of an image has ended.
+        if process.is_none() && opened.disk().is_none() {
+            return Ok((info, opened));
+        }
             // A reader doesn't keep a disk from being released, so it must not keep the volume locked either.
-            if token.is_none() {
+            if let (None, Some(disk)) = (token, opened.disk()) {
                 opened.home_lock = opened.home_lock.map(|lock| lock.until(self.catalog.clone().until_ended(disk)));
             }
             let (home, size_bytes) = (opened.home().cloned(), info.size_bytes);
             let reading = opened.content_read().map(|content| Reading { content, machine: self.machine });
-            let mut note = Note { process, export: name.into(), disk, token, home, size_bytes, reading };
+            let mut note = Note { process, export: name.into(), disk: opened.disk(), token, home, size_bytes, reading };
             // It is not refused, since only its own hang-up shows that it will open the name anew (D16).
             if let Some(earlier) = self.users.outdated_reading(&note) {
                 let why =
                     format!("{name:?} has other content than its reader had, which gets errors until it hangs up");
-                self.catalog.log_refusal(&opened.name, why);
-                opened.fail_all_requests();
+                let why = self.catalog.log_refusal(&opened.name, why);
+                opened.fail_all_requests().ok_or(why)?;
                 (info.size_bytes, note) = (earlier.size_bytes, earlier);
             }
             // QEMU keeps the size that it had when it connects again, and aborts if it is then offered less.
@@ -258,7 +264,6 @@ impl Handshakes {
             }
             let visit = Box::pin(self.users.admit(note)).await;
             opened.visit = Some(visit.map_err(|why| self.catalog.log_refusal(&opened.name, why))?);
-        }
         Ok((info, opened))
     }
 
@@ -273,6 +278,9 @@ impl Handshakes {
         if let Outcome::Transmit(mut client) = handshake.negotiate(&mut stream, &mut self, tls).await? {
             if let Some(visit) = &mut client.export.visit {
                 visit.stage = Stage::Connected;
+            }
+            if let (Access::Incoming(token), Some(disk)) = (client.export.access, client.export.disk()) {
+                self.background.spawn(self.migrations.clone().watch_source(client.export.name.clone(), disk, token));
             }
             self.mailbox.post(Event::Client(stream.try_into()?.with_pass(pass), Box::new(client)));
         }

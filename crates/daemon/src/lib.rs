@@ -35,6 +35,7 @@ mod machine_memory;
 mod mailbox;
 mod managed;
 mod metrics;
+mod migrations;
 mod name;
 mod opened;
 mod overrun;

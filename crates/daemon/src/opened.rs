@@ -46,16 +46,19 @@ impl Opened {
         if let Export::Disk(export) = &self.export { Some(export.disk) } else { None }
     }
 
-    /// None for an image, and for a client with a token.
+    /// None for a client with a token.
     pub fn content_read(&self) -> Option<Content> {
-        let (Export::Disk(export), Access::ReadOnly) = (&self.export, self.access) else { return None };
-        Some(export.snapshot.map_or(Content::Since(export.head.content_since), Content::Snapshot))
+        (self.access == Access::ReadOnly).then(|| match &self.export {
+            Export::Disk(export) => export.snapshot.map_or(Content::Since(export.head.content_since), Content::Snapshot),
+            Export::Image(image) => Content::Image(image.id),
+        })
     }
 
-    pub fn fail_all_requests(&mut self) {
-        if let Export::Disk(export) = &mut self.export {
-            (export.is_outdated, export.guessed_size) = (true, None);
-        }
+    /// None for an image, whose requests can't be made to fail.
+    pub fn fail_all_requests(&mut self) -> Option<()> {
+        let Export::Disk(export) = &mut self.export else { return None };
+        (export.is_outdated, export.guessed_size) = (true, None);
+        Some(())
     }
 
     /// A home volume has its disk's identity.

@@ -7,11 +7,12 @@ use super::Operator;
 use super::in_use::{ANSWER_TO_START_WITHIN, InUse};
 use super::list::DiskState;
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use blockpool_block::{Attachment, AttachmentChange, Refusal, Token};
+use blockpool_block::{Attachment, AttachmentChange, DiskRecord, Refusal, Token};
 use blockpool_cluster::etcd::EtcdError;
 use blockpool_disk::{Command, CommandError, MarkChange};
 use blockpool_nbd::{Address, Uri};
 use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 use tokio::time::timeout;
 
@@ -105,10 +106,11 @@ impl Operator {
                 AttachMode::Incoming { .. } => AttachmentChange::AttachIncoming { attachment, from: source },
             };
             let revokes = !matches!(options.mode, AttachMode::Incoming { .. });
-            if revokes
-                && !options.force
-                && let InUse::Yes(user) = self.in_use(disk, &head, ANSWER_TO_START_WITHIN).await?
-            {
+            let in_use = if revokes && !options.force { self.in_use(disk, &head, ANSWER_TO_START_WITHIN).await? } else { InUse::No };
+            if let InUse::Awaited(why) = &in_use {
+                bail!("disk {disk} may be in use, since {why}, or take the disk with --force");
+            }
+            if let InUse::Yes(user) = in_use {
                 // No force would get such a disk.
                 if let Some(wait) = self
                     .look_at(vec![record])
@@ -136,12 +138,17 @@ impl Operator {
             }
         };
         // Its VM then finds the name even if etcd fails first. Otherwise the host asks etcd, so a failure costs nothing.
-        let announce = async { self.contacts.client(host.address).await.ok()?.expect(record).await.ok() };
-        _ = timeout(ANSWER_TO_START_WITHIN, announce).await;
+        self.announce(host.address, record).await;
         let export = format!("{disk}@{token}");
         let named = options.name.map(|name| format!("{disk}@{name}"));
         let uri = Uri { address: Address::Unix(socket.into()), export: named.unwrap_or(export.clone()) };
         Ok(Attached { uri: uri.to_string(), token, export, host: host.name })
+    }
+
+    /// Gives a host the record to go by while etcd is down.
+    pub(super) async fn announce(&self, host: SocketAddr, record: DiskRecord) {
+        let announce = async { self.contacts.client(host).await.ok()?.expect(record).await.ok() };
+        _ = timeout(ANSWER_TO_START_WITHIN, announce).await;
     }
 
     /// Does nothing if the token is gone (A6).

@@ -112,7 +112,9 @@ impl Operator {
         if let Some(former) = self.etcd.former_disk(name).await? {
             return Ok(Some(former));
         }
-        let on_array = former_names::were_all_released(&self.array, name).await?;
-        Ok(on_array.map(|was_released| FormerDisk { was_released }))
+        match former_names::were_all_released(&self.array, name).await? {
+            Some(was_released) => Ok(Some(FormerDisk { was_released })),
+            None => Ok(self.etcd.is_pruned_name(name).await?.then_some(FormerDisk { was_released: false })),
+        }
     }
 }

@@ -9,11 +9,14 @@ use blockpool_cluster::links::TokenUser;
 use blockpool_disk::Head;
 use futures::future::try_join_all;
 use std::fmt;
-use std::time::Duration;
-use tokio::time::timeout;
+use std::time::{Duration, Instant};
+use tokio::time::{sleep, timeout};
 
 /// A host that is dead must not hold up the start of its VMs elsewhere.
 pub(super) const ANSWER_TO_START_WITHIN: Duration = Duration::from_secs(1);
+/// A living VM's watcher has vouched for it this long after its daemon fell silent.
+const VOUCHED_WITHIN: Duration = Duration::from_secs(3);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Silence refuses such a command, so a busy host gets longer.
 pub(super) const ANSWER_TO_DISCARD_WITHIN: Duration = Duration::from_secs(5);
 
@@ -24,8 +27,10 @@ pub(super) enum InUse {
     /// Why, and what the operator can do about it.
     Unknown(String),
     /// The same, but its host is up and the token has a name, so it is a VM's. Such a VM has run through an upgrade from
-    /// a version that noted no processes, or runs in another container.
+    /// a version that noted no processes.
     UnseenVm(String),
+    /// The same, but the token has had a client that has not hung up, over TCP or in another container.
+    Awaited(String),
     Yes(User),
 }
 
@@ -44,9 +49,13 @@ pub(super) enum User {
 impl Operator {
     /// For a manager that judges all of a VM's disks before it changes any, and that ends a VM's tokens with the VM.
     pub async fn ensure_can_start(&self, disk: &str) -> Result<()> {
-        match self.in_use(disk, &self.head_of(disk).await?, ANSWER_TO_START_WITHIN).await? {
-            InUse::Unknown(_) => Ok(()),
-            answer => answer.ensure_no(disk),
+        let began = Instant::now();
+        loop {
+            match self.in_use(disk, &self.head_of(disk).await?, ANSWER_TO_START_WITHIN).await? {
+                InUse::Unknown(_) if began.elapsed() < VOUCHED_WITHIN => sleep(ASK_AGAIN_AFTER).await,
+                InUse::Unknown(_) => return Ok(()),
+                answer => return answer.ensure_no(disk),
+            }
         }
     }
 
@@ -64,8 +73,9 @@ impl Operator {
         if !self.has_disk(disk).await? {
             return Ok(());
         }
-        let (rows, _) = self.look_at(vec![self.disk(disk).await?]).await?;
-        if rows.iter().flat_map(|row| &row.attachments).any(|it| it.token == token && it.source_has_run) {
+        let record = self.disk(disk).await?;
+        let (rows, _) = self.look_at(vec![record.clone()]).await?;
+        if self.etcd.is_outrun(record.id, token).await? || rows.iter().flat_map(|row| &row.attachments).any(|it| it.token == token && it.source_has_run) {
             bail!(
                 "the source has written to disk {disk} since the destination's writes began to wait, and those would land \
                  on newer data; end the destination and run `blockpool disk detach {disk} {token}`"
@@ -84,7 +94,7 @@ impl Operator {
     }
 
     /// For a command that discards the disk's content.
-    pub(super) async fn ensure_known_unused(&self, disk: &str, head: &Head) -> Result<()> {
+    pub(crate) async fn ensure_known_unused(&self, disk: &str, head: &Head) -> Result<()> {
         self.in_use(disk, head, ANSWER_TO_DISCARD_WITHIN).await?.ensure_no(disk)
     }
 
@@ -109,16 +119,21 @@ impl Operator {
             self.contacts.hang_up(address).await;
             ask().await
         };
-        let user = timeout(limit, ask_twice).await.ok().flatten();
+        let mut user = timeout(limit, ask_twice).await.ok().flatten();
         if user.is_none() {
             self.contacts.hang_up(address).await;
+            user = self.etcd.living_holder(token).await?.map(|pid| TokenUser::Idle { pid });
         }
         Ok(match user {
             Some(TokenUser::Nobody) => InUse::No,
             Some(TokenUser::Connected) => InUse::Yes(User::Connected { host }),
             Some(TokenUser::Idle { pid }) => InUse::Yes(User::Idle { host, pid }),
-            Some(TokenUser::Unseen) => {
-                let answer = if attachment.name.is_some() { InUse::UnseenVm } else { InUse::Unknown };
+            Some(user @ (TokenUser::Unseen | TokenUser::Presumed)) => {
+                let answer = match (user, attachment.name) {
+                    (TokenUser::Unseen, _) => InUse::Awaited,
+                    (_, Some(_)) => InUse::UnseenVm,
+                    (_, None) => InUse::Unknown,
+                };
                 answer(format!("{host} has lost a client whose process it can't see; {detach}"))
             }
             None if powered_off || retired => InUse::No,
@@ -134,7 +149,7 @@ impl InUse {
     fn ensure_no(self, disk: &str) -> Result<()> {
         match self {
             InUse::Yes(user) => bail!("disk {disk} is in use on {user}; stop its VM first"),
-            InUse::Unknown(why) | InUse::UnseenVm(why) => bail!("disk {disk} may be in use, since {why}"),
+            InUse::Unknown(why) | InUse::UnseenVm(why) | InUse::Awaited(why) => bail!("disk {disk} may be in use, since {why}"),
             InUse::No => Ok(()),
         }
     }

@@ -3,12 +3,13 @@
 use super::Operator;
 use super::attach::IfAttached;
 use super::limits::{SECTOR_BYTES, check_size};
+use super::records::follow_folder;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_block::Volume;
 use blockpool_cluster::etcd::LiveHost;
 use blockpool_cluster::links::HostClient;
 use blockpool_store::Change;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::io;
 use std::time::Duration;
@@ -45,7 +46,10 @@ impl Operator {
             ensure!(is_unchanged, "another command has resized disk {name} meanwhile; see `blockpool disk list`");
             return Err(error.context(format!("can't resize disk {name}")));
         }
-        self.alter_disk(&disk, change, IfAttached::Proceed).await.map(|_| size_bytes)
+        let grown = follow_folder(disk.clone(), &self.alter_disk(&disk, change, IfAttached::Proceed).await?);
+        let hosts = self.contacts.members().await?;
+        join_all(Vec::from_iter(hosts.values().map(|host| self.announce(host.address, grown.clone())))).await;
+        Ok(size_bytes)
     }
 
     /// Closes the connections of the disk's current attachment. A client that comes back gets the disk's present size.

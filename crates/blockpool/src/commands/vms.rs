@@ -80,6 +80,14 @@ impl Operator {
         Ok(current.map(|current| current.token))
     }
 
+    /// The token's VM writes to the disk itself, as after an overlay was committed.
+    pub(crate) async fn uncover(&self, disk: &str, token: Token) -> Result<()> {
+        if self.head_of(disk).await?.marks.overlaid {
+            self.mark(disk, token, MarkChange { overlaid: Some(false), ..MarkChange::NONE }).await?;
+        }
+        Ok(())
+    }
+
     /// Does nothing unless the token is the current one.
     pub(crate) async fn mark(&self, disk: &str, token: Token, marks: MarkChange) -> Result<()> {
         // The disk never had this token, so only the marks change (A6).
@@ -104,18 +112,26 @@ impl Operator {
 
     /// What that was at the save of this disk, if none of these names has changed since: either they are all that the VM
     /// had, or it is restored without the others.
-    pub(crate) async fn versions_for_restore(&self, disk: &str, names: &BTreeSet<&str>) -> Result<[u64; 2]> {
-        let kept = sum(self.versions_of(names).await?);
+    pub(crate) async fn versions_for_restore(&self, disk: &str, names: &BTreeSet<&str>) -> Result<[u64; 4]> {
+        let mut versions = self.versions_of(names).await?;
+        let kept = sum(versions.clone());
+        // Saves from before snapshots had versions count each as a name that means nothing.
+        versions.iter_mut().filter(|(name, _)| name.contains('/')).for_each(|(_, it)| *it = version_of([0; 3]));
         let mut dropped = self.etcd.versions_at_save(self.disk(disk).await?.id).await?;
         dropped.retain(|name, _| !names.contains(&**name));
-        Ok([kept, kept ^ sum(dropped)])
+        let (older, dropped) = (sum(versions), sum(dropped));
+        Ok([kept, kept ^ dropped, older, older ^ dropped])
     }
 
     /// Each changes whenever its name gets another writer, or other content in one step.
     pub(crate) async fn versions_of(&self, names: &BTreeSet<&str>) -> Result<Versions> {
         let mut versions = Versions::new();
         for name in names {
-            let facts = match self.find_name(name).await?.map(|name| name.named) {
+            let (own_name, snapshot) = name.split_once('/').unwrap_or((name, ""));
+            let facts = match self.find_name(own_name).await?.map(|name| name.named) {
+                Some(Named::Disk(record)) if !snapshot.is_empty() => {
+                    [record.id.0, self.look_up(&record).await?.1.snapshot(snapshot).map_or(0, |it| it.id), 0]
+                }
                 Some(Named::Disk(record)) => {
                     let head = self.head(&record).await?;
                     [record.id.0, head.content_since.into(), head.attachments.last_writer.map_or(0, |token| token.0)]
@@ -123,8 +139,7 @@ impl Operator {
                 Some(Named::Image(image)) => [image.id.0, 0, 0],
                 _ => [0; 3],
             };
-            let hash = blake3::hash(facts.map(u64::to_le_bytes).as_flattened());
-            versions.insert(name.to_string(), u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]));
+            versions.insert(name.to_string(), version_of(facts));
         }
         Ok(versions)
     }
@@ -148,6 +163,10 @@ impl Operator {
             }
         }
     }
+}
+
+fn version_of(facts: [u64; 3]) -> u64 {
+    u64::from_le_bytes(blake3::hash(facts.map(u64::to_le_bytes).as_flattened()).as_bytes().as_chunks().0[0])
 }
 
 fn sum(versions: Versions) -> u64 {

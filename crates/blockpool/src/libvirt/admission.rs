@@ -41,9 +41,8 @@ pub async fn for_restore(
     })?;
     let Attachments { current, last_writer, .. } = head.attachments;
     let shared = site.shared_by(domain);
-    let [with_all, with_fewer] =
-        operator.versions_for_restore(disk, &shared).await?.map(|it| Token(memory_token.0 ^ it));
-    let names = [with_all, with_fewer, memory_token, site.ledger.stand_in(&domain.uuid, disk, memory_token)?];
+    let mut names = operator.versions_for_restore(disk, &shared).await?.map(|it| Token(memory_token.0 ^ it)).to_vec();
+    names.extend([memory_token, site.ledger.stand_in(&domain.uuid, disk, memory_token)?]);
     // A current token that is not the last writer is that of a restore whose guest has not run.
     if let Some(after) = last_writer.filter(|last| names.contains(last))
         && current.is_none_or(|current| current.token != after)

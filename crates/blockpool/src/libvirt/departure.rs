@@ -21,13 +21,14 @@ pub async fn release(site: &Site, domain: &Domain, reason: &str) -> Result<()> {
     let may_have_copy =
         domain.stamp.serial.is_some_and(|serial| site.ledger.may_have_copy(&domain.uuid, serial).unwrap_or(true));
     let shared = if is_save && !may_have_copy { version_of_shared(site, domain).await } else { None };
+    let is_late = site.ledger.settle_stamps(&domain.uuid, domain.stamp.serial).unwrap_or(false);
     let has_never_run = |stage| match stage {
         Stage::Restoring => true,
         Stage::Booting => reason == "failed",
         // The watcher removes the announcement as soon as the restore has ended.
         Stage::Resumed => reason == "failed" && domain.announcement.is_some(),
     };
-    end_run(site, &domain.uuid, has_never_run, |held| step_for(site, domain, held, reason, shared)).await
+    end_run(site, &domain.uuid, has_never_run, |held| step_for(site, domain, held, reason, shared, is_late)).await
 }
 
 /// It becomes part of the saved memory's name, so that a restore notices a change of a disk that the VM only reads.
@@ -76,14 +77,16 @@ fn step_for(
     domain: &Domain,
     held @ Held { disk, token }: &Held,
     reason: &str,
-    shared: Option<u64>,
-) -> Step {
+    shared: Option<u64>, is_late: bool) -> Step {
     let source = site.named_sources(domain).find(|source| source.disk == *disk);
     let is_overlaid = source.is_some_and(|source| source.layer == Layer::Backing);
-    let marks = MarkChange { overlaid: is_overlaid.then_some(true), ..MarkChange::NONE };
+    let is_written = source.is_some_and(|source| source.layer.is_written());
+    let marks = MarkChange { overlaid: (is_overlaid || is_written).then_some(is_overlaid), ..MarkChange::NONE };
     let ended = Parting { marks, ..Parting::default() };
-    let memory = domain.stamp.memory(disk).filter(|_| source.is_some() && domain.stamp.token(disk) == Some(*token));
-    let memory = memory.map(|memory| shared.map_or(*token, |shared| Token(memory.0 ^ shared)));
+    // Any other stamp with an earlier run's token may be that of an earlier save too.
+    let stamped = domain.stamp.token(disk).filter(|stamped| source.is_some() && (stamped == token || is_late));
+    let memory = stamped.zip(domain.stamp.memory(disk));
+    let memory = memory.map(|(stamped, memory)| shared.map_or(stamped, |shared| Token(memory.0 ^ shared)));
     let is_being_copied_to =
         domain.announcement.as_ref().is_some_and(|it| it.way == Way::Migration && it.from.token(disk).is_none());
     Step::Part(match reason {
@@ -93,6 +96,7 @@ fn step_for(
         // Only this says that the source has not run since it sent its memory (A6). The destination has no token of a disk
         // that was unplugged, so an incoming one is a stray copy's.
         "migrated" if source.is_some() => return Step::Handover,
+        "shutdown" | "destroyed" if is_written => return Step::RetireUncovered,
         "shutdown" | "destroyed" if !is_overlaid => return Step::Retire,
         "saved" if source.is_some() => {
             Parting { last_writer: memory, marks: MarkChange { saved: Some(true), ..marks }, ..ended }

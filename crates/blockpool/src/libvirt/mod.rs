@@ -18,6 +18,7 @@ mod resize;
 mod save_file;
 mod stamp;
 mod virsh;
+mod vouching;
 mod wanted;
 mod watch;
 

@@ -7,6 +7,8 @@
 //! | `watcher/UUID` | The number of the one process that is to watch the VM |
 //! | `watching/NUMBER` | Nothing. That process has it locked for as long as it lives |
 //! | `outrun/UUID` | The serial number of a stamp under which the guest has run on after its memory may have been copied |
+//! | `sent/UUID` | The serial number of the last stamp that was sent to libvirt |
+//! | `late/UUID` | Those of stamps that had not arrived when their runs ended, and so may reach a later run |
 //! | `shared/UUID` | The versions that the VM's read-only disks had when it came here |
 //! | `uncopied/UUID` | The serial number of a stamp that no copy of the memory had when libvirt ceased to tell events |
 //! | `stand-ins/UUID` | The tokens of restores that failed under a release before 0.3.0 |
@@ -20,6 +22,9 @@ use blockpool_cluster::etcd::Versions;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::File;
+
+/// Each is from another run of the VM, and a call to libvirt outlasts far fewer runs.
+const MOST_LATE_STAMPS: usize = 16;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Unstarted {
@@ -101,6 +106,21 @@ impl Ledger {
 
     pub fn note_outrun(&self, vm: &Uuid, serial: u64) -> Result<()> {
         put(&self.path("outrun", vm), &serial)
+    }
+
+    pub fn note_sent(&self, vm: &Uuid, serial: Option<u64>) -> Result<()> {
+        put(&self.path("sent", vm), &serial)
+    }
+
+    /// For a run that ends with this serial number. True if an earlier run has sent that stamp, and never had it.
+    pub fn settle_stamps(&self, vm: &Uuid, last: Option<u64>) -> Result<bool> {
+        let (path, sent) = (self.path("late", vm), self.path("sent", vm));
+        let mut late: Vec<u64> = get(&path)?.unwrap_or_default();
+        let is_late = late.extract_if(.., |serial| Some(*serial) == last).count() > 0;
+        late.splice(..0, get::<Option<u64>>(&sent)?.flatten().filter(|sent| Some(*sent) != last));
+        late.truncate(MOST_LATE_STAMPS);
+        if late.is_empty() { remove(&path)? } else { put(&path, &late)? }
+        remove(&sent).map(|()| is_late)
     }
 
     pub fn shared_at_arrival(&self, vm: &Uuid) -> Result<Versions> {

@@ -59,7 +59,7 @@ pub async fn plug(config: &Path, vm: &str, request: &DiskXml, is_persistent: boo
         return Err(error);
     }
     watch::start(&site, &uuid, Path::new("/"), false)
-        .and_then(|()| watch::restamp(&site, &uuid))
+        .and_then(|()| watch::restamp(&site, &uuid, site.ledger.watcher(&uuid)?.context("it has ended")?))
         .map(drop)
         .with_context(|| {
             format!("{vm} has disk {disk}, but if it is saved before its next start, it can't be restored")

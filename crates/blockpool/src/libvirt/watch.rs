@@ -11,7 +11,7 @@ use crate::manager::background::{log, spawn};
 use crate::manager::ending::{end, end_all};
 use crate::manager::ledger::{Held, Step};
 use crate::manager::site::{Manager, Site};
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use blockpool_block::Token;
 use blockpool_disk::MarkChange;
 use std::collections::BTreeSet;
@@ -57,6 +57,7 @@ fn live_domain(vm: &Uuid) -> Result<Domain> {
 pub async fn watch(config: &Path, vm: &Uuid, root: &Path, number: u64, may_be_incoming: bool) -> Result<()> {
     let site = Site::load(config, Manager::Libvirt)?;
     let _lock = site.ledger.begin_watching(number)?;
+    super::vouching::start(Site::load(config, Manager::Libvirt)?, vm.clone())?;
     let mut watcher = Watcher {
         site: &site,
         vm,
@@ -161,7 +162,7 @@ impl Watcher<'_> {
             {
                 followed = change;
                 if self.follow_xml().await?.tokens != site.ledger.tokens(vm)? && self.is_wanted()? {
-                    serial = restamp(site, vm)?;
+                    serial = restamp(site, vm, self.number)?;
                 }
             }
             let event = timeout(RETRY_PAUSE, events.next()).await.ok();
@@ -187,7 +188,7 @@ impl Watcher<'_> {
     async fn restamp_after_copy(&self, mut copied: Option<u64>, events: &mut Events) -> Result<Option<u64>> {
         let mut is_due = true;
         while std::mem::take(&mut is_due) && self.is_wanted()? {
-            let (stamp, vm) = (next_stamp(self.site, self.vm)?, self.vm.clone());
+            let (stamp, vm) = (next_stamp(self.site, self.vm, self.number)?, self.vm.clone());
             let xml = stamp.to_xml()?;
             let mut setting = tokio::task::spawn_blocking(move || virsh::set_stamp(&vm, &xml));
             loop {
@@ -215,7 +216,7 @@ impl Watcher<'_> {
         // libvirt is back, and would forget its jobs in another restart.
         self.site.ledger.set_uncopied(self.vm, None)?;
         let stays = is_unchanged && !virsh::has_had_job(self.vm).unwrap_or(true);
-        if stays { Ok(uncopied) } else { restamp(self.site, self.vm) }
+        if stays { Ok(uncopied) } else { restamp(self.site, self.vm, self.number) }
     }
 
     /// Takes on the disks and overlays that the VM has got with no hook, as by `virsh blockcopy`. Gives the VM's stamp.
@@ -260,18 +261,25 @@ impl Watcher<'_> {
                     .await?;
                 self.overlaid.insert(token);
             }
+            if let Some(token) = own.filter(|own| layer.is_written() && self.overlaid.contains(own)) {
+                site.operator().await?.uncover(&disk, token).await?;
+                self.overlaid.remove(&token);
+            }
         }
         Ok(domain.stamp)
     }
 }
 
-fn next_stamp(site: &Site, vm: &Uuid) -> Result<Stamp> {
-    Ok(Stamp { cannot_migrate: !virsh::gives_reasons(), ..Stamp::new(site.ledger.tokens(vm)?) })
+fn next_stamp(site: &Site, vm: &Uuid, watcher: u64) -> Result<Stamp> {
+    let stamp = Stamp { cannot_migrate: !virsh::gives_reasons(), ..Stamp::new(site.ledger.tokens(vm)?) };
+    // The VM's end dismisses the watcher before it empties the ledger.
+    ensure!(site.ledger.watcher(vm)? == Some(watcher), "VM {vm} has ended");
+    site.ledger.note_sent(vm, stamp.serial).map(|()| stamp)
 }
 
 /// Gives the new serial number.
-pub fn restamp(site: &Site, vm: &Uuid) -> Result<Option<u64>> {
-    let stamp = next_stamp(site, vm)?;
+pub fn restamp(site: &Site, vm: &Uuid, watcher: u64) -> Result<Option<u64>> {
+    let stamp = next_stamp(site, vm, watcher)?;
     virsh::set_stamp(vm, &stamp.to_xml()?)?;
     Ok(stamp.serial)
 }

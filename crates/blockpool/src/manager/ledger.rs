@@ -40,6 +40,8 @@ pub enum Step {
     Part(Parting),
     /// For a VM that has shut down: no saved memory can be resumed, and a disk that has auto-reset is reset.
     Retire,
+    /// The same, if the VM was writing to the disk itself. No overlay rests on that any more.
+    RetireUncovered,
     Handover,
     /// A handover if the token is current, and a detach if it is incoming: the VM is another host's.
     Leave,
@@ -49,7 +51,7 @@ impl Step {
     pub fn word(self) -> &'static str {
         match self {
             Step::Detach | Step::Part(_) => "detach",
-            Step::Retire => "retire",
+            Step::Retire | Step::RetireUncovered => "retire",
             Step::Handover => "handover",
             Step::Leave => "leave",
         }

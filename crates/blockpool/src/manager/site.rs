@@ -3,6 +3,7 @@
 use super::ledger::Ledger;
 use crate::commands::{AttachOptions, Operator};
 use anyhow::{Context, Result};
+use blockpool_cluster::etcd::Etcd;
 use blockpool_config::Config;
 use std::path::{Path, PathBuf};
 
@@ -47,7 +48,17 @@ impl Site {
     }
 
     pub async fn operator(&self) -> Result<Operator> {
-        Operator::connect(self.config.as_ref().context("the configuration can't be read")?).await
+        Operator::connect(self.config()?).await
+    }
+
+    /// Unlike an operator, this doesn't need the array.
+    pub async fn etcd(&self) -> Result<Etcd> {
+        let config = self.config()?;
+        Ok(Etcd::connect(&config.etcd.urls()?, &config.credentials()?).await?)
+    }
+
+    fn config(&self) -> Result<&Config> {
+        self.config.as_ref().context("the configuration can't be read")
     }
 
     pub fn attach_options(&self) -> AttachOptions {

@@ -50,8 +50,12 @@ pub async fn activate(site: &Site, node: &Node, volume: &Volume, purpose: Purpos
             if let Some((vm, _)) = node.client_of(volume)? {
                 bail!("VM {vm} has lost volume {volume}; stop it, and start it afresh");
             }
+            let is_configured = !node.users_of(volume)?.is_empty();
+            if !is_configured {
+                operator.ensure_known_unused(disk, &operator.head_of(disk).await?).await?;
+            }
             // Several tasks may copy a stopped VM's volume at once. The VM gets a token of its own when it starts.
-            multi_conn |= !node.users_of(volume)?.is_empty() && node.running_users_of(volume)?.is_empty();
+            multi_conn |= node.running_users_of(volume)?.is_empty() && (is_configured || !node.is_running(volume.name.owner)?);
             (AttachMode::Start, None)
         }
         Purpose::Start => (AttachMode::Start, None),

@@ -127,7 +127,7 @@ impl Lease {
 }
 
 /// Gives `None` if the lease has expired.
-async fn renew(mut client: Client, lease: i64) -> Result<Option<Renewals>, EtcdError> {
+pub(super) async fn renew(mut client: Client, lease: i64) -> Result<Option<Renewals>, EtcdError> {
     match client.lease_keep_alive(lease).await {
         Ok(renewals) => Ok(Some(renewals)),
         Err(etcd_client::Error::LeaseKeepAliveError(why)) if why.contains("not found") => Ok(None),

@@ -18,6 +18,7 @@ mod rebuild;
 mod registry;
 mod saves;
 mod upgrade;
+mod vms;
 mod witnesses;
 
 pub use catalog::{Claim, Claimed, Fate, FormerDisk, Name, Named, Stage};
@@ -31,3 +32,4 @@ pub use rebuild::{Rebuild, Succession, Vacancy};
 pub use registry::{HostEntry, Whereabouts, host_id};
 pub use saves::Versions;
 pub use upgrade::OldEtcd;
+pub use vms::Voucher;

@@ -1,8 +1,9 @@
 //! Finding and removing the keys of deleted disks.
 
-use super::client::{GETS_PER_TXN, count_all, decode, delete, unchanged};
+use super::client::{GETS_PER_TXN, count_all, decode, delete, encode, get, put, unchanged};
 use super::{Etcd, EtcdError, FormerDisk, keys};
 use blockpool_block::DiskId;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub struct FormerName {
     pub name: String,
@@ -19,8 +20,9 @@ impl Etcd {
 
     pub async fn remove_witnesses(&self, disks: &[DiskId]) -> Result<(), EtcdError> {
         for disks in disks.chunks(GETS_PER_TXN) {
-            self.txn(vec![], disks.iter().map(|disk| delete(&keys::last_save(*disk))).collect(), vec![]).await?;
-            self.txn(vec![], disks.iter().map(|disk| delete(&keys::witness(*disk))).collect(), vec![]).await?;
+            for key in [keys::last_save, keys::outrun, keys::witness] {
+                self.txn(vec![], disks.iter().map(|disk| delete(&key(*disk))).collect(), vec![]).await?;
+            }
         }
         Ok(())
     }
@@ -35,8 +37,37 @@ impl Etcd {
         names.collect()
     }
 
-    /// One that has changed since it was read stays, and so may others.
+    pub async fn is_pruned_name(&self, name: &str) -> Result<bool, EtcdError> {
+        let (key, hash) = place_when_pruned(name);
+        Ok(self.pruned_hashes(&key).await?.0.contains(&hash))
+    }
+
+    /// With the key's revision.
+    async fn pruned_hashes(&self, key: &str) -> Result<(BTreeSet<u32>, i64), EtcdError> {
+        let outcome = self.read(vec![get(key)]).await?;
+        outcome.first(0).map_or(Ok(Default::default()), |entry| Ok((decode(entry)?, entry.mod_revision())))
+    }
+
+    async fn add_pruned_hashes(&self, key: &str, added: &BTreeSet<u32>) -> Result<(), EtcdError> {
+        loop {
+            let (hashes, revision) = self.pruned_hashes(key).await?;
+            let (when, then) = (vec![unchanged(key, revision)], vec![put(key, encode(&(&hashes | added)))]);
+            if added.is_subset(&hashes) || self.txn(when, then, vec![]).await?.held {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Only their hashes are kept, in case the array goes back. One that has changed since it was read stays, and so may
+    /// others.
     pub async fn remove_former_names(&self, names: &[FormerName]) -> Result<(), EtcdError> {
+        let mut parts = BTreeMap::<String, BTreeSet<u32>>::new();
+        for (key, hash) in names.iter().map(|it| place_when_pruned(&it.name)) {
+            parts.entry(key).or_default().insert(hash);
+        }
+        for (key, hashes) in &parts {
+            self.add_pruned_hashes(key, hashes).await?;
+        }
         for names in names.chunks(GETS_PER_TXN) {
             let keys = names.iter().map(|it| (keys::former_disk(&it.name), it.revision));
             let (when, then) = keys.map(|(key, revision)| (unchanged(&key, revision), delete(&key))).unzip();
@@ -44,4 +75,10 @@ impl Etcd {
         }
         Ok(())
     }
+}
+
+/// With these 40 bits and a million pruned names, one new name in a million passes for a used one.
+fn place_when_pruned(name: &str) -> (String, u32) {
+    let [part, a, b, c, d, ..] = *blake3::hash(name.as_bytes()).as_bytes();
+    (keys::pruned_names(part), u32::from_be_bytes([a, b, c, d]))
 }

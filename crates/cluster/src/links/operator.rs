@@ -70,6 +70,8 @@ pub enum TokenUser {
     },
     /// A daemon has ended the connection of a client whose process it can't see, as over TCP.
     Unseen,
+    /// A daemon of a version that kept no notes may have had a client.
+    Presumed,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

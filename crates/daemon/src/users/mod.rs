@@ -1,13 +1,15 @@
-//! Which processes use which disks through this host, whether or not they are connected (R34).
+//! Which processes use which disks and images through this host, whether or not they are connected (R34).
 //!
 //! QEMU connects again only for a request, so an idle VM may have no connection for hours after a daemon's restart. A
 //! client therefore stays a user until it has itself hung up, or its process has ended.
 
 mod notebook;
 mod process;
+mod unnoted;
 
 pub use notebook::{Content, Note, Reading};
 pub use process::Process;
+pub use unnoted::presume;
 
 use blockpool_block::{DiskId, Map, Token, Volume};
 use blockpool_cluster::links::TokenUser;
@@ -105,17 +107,8 @@ impl Users {
         self.state().users.values().find(|it| it.is_awaited && differs(&it.note)).map(|it| it.note.clone())
     }
 
-    /// For a token that may have had a client of which there is no note.
-    pub async fn presume(&self, disk: DiskId, token: Token) {
-        let note = Note {
-            process: None,
-            export: format!("@{token}"),
-            disk,
-            token: Some(token),
-            home: None,
-            size_bytes: 0,
-            reading: None,
-        };
+    /// For a client whose connection an earlier daemon may have ended.
+    pub async fn await_return(&self, note: Note) {
         if let Ok(mut visit) = self.admit(note).await {
             visit.stage = Stage::Connected;
         }
@@ -123,12 +116,23 @@ impl Users {
 
     /// For a token that has no connection.
     pub fn awaited_user(&self, token: Token) -> TokenUser {
-        self.user(|it| it.is_awaited && it.note.token == Some(token))
+        let is_meant = |it: &User| it.is_awaited && it.note.token == Some(token);
+        match self.user(|it| is_meant(it) && !unnoted::is_presumed(&it.note)) {
+            TokenUser::Nobody if self.user(is_meant) == TokenUser::Unseen => TokenUser::Presumed,
+            user => user,
+        }
     }
 
     /// Who has, or would ask again for, a disk of this name without a token.
     pub fn reader_of(&self, name: &str) -> TokenUser {
         self.user(|it| it.note.export.split('/').next() == Some(name))
+    }
+
+    /// The name of the disk or image of each living process that has yet to reconnect.
+    pub fn idle(&self) -> Vec<String> {
+        let of = |User { note, .. }: &User| Some((note.process?, note.export.split(['@', '/']).next()?.to_owned()));
+        let idle = Vec::from_iter(self.state().users.values().filter(|it| it.visits == 0).filter_map(of));
+        idle.into_iter().filter(|(process, _)| !process.has_ended()).map(|(_, name)| name).collect()
     }
 
     fn user(&self, is_meant: impl Fn(&User) -> bool) -> TokenUser {
@@ -153,7 +157,7 @@ impl Users {
 
     /// The plain disks whose writers may come back.
     pub fn awaited_homes(&self) -> Vec<(DiskId, Token, Volume)> {
-        let of = |User { note, .. }: &User| Some((note.disk, note.token?, note.home.clone()?));
+        let of = |User { note, .. }: &User| Some((note.disk?, note.token?, note.home.clone()?));
         self.state().users.values().filter(|it| it.is_awaited).filter_map(of).collect()
     }
 

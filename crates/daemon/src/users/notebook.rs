@@ -1,7 +1,7 @@
 //! The notes' files, in a folder beside the NBD socket. They outlive the daemon, and like the VMs they end with a reboot.
 
 use super::process::Process;
-use blockpool_block::{DiskId, Token, Volume};
+use blockpool_block::{DiskId, ImageId, Token, Volume};
 use blockpool_store::Position;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, DirBuilder};
@@ -19,7 +19,8 @@ pub struct Note {
     pub process: Option<Process>,
     /// As the client has asked for it.
     pub export: String,
-    pub disk: DiskId,
+    /// None for an image.
+    pub disk: Option<DiskId>,
     pub token: Option<Token>,
     pub home: Option<Volume>,
     pub size_bytes: u64,
@@ -40,6 +41,7 @@ pub enum Content {
     /// The disk itself, with this [`blockpool_disk::Head::content_since`].
     Since(u32),
     Snapshot(Position),
+    Image(ImageId),
 }
 
 enum Job {

@@ -34,8 +34,8 @@ case $3 in
     domstate) [ ! -e kill-caller ] || kill -9 $PPID; cat state ;;
     domjobinfo) echo "Job type: $(cat job || echo None)   "; echo "$4" >>asked ;;
     set-lifecycle-action) echo "<on_poweroff>$last</on_poweroff>" >actions ;;
-    metadata) while [ -e busy ]; do sleep 0.05; done
-        echo "$last" | sed 's|<attachments|& xmlns="urn:blockpool:libvirt:1"|' >next.$$ && mv next.$$ metadata ;;
+    metadata) echo "$last" | sed 's|<attachments|& xmlns="urn:blockpool:libvirt:1"|' >next.$$
+        [ ! -e busy ] || ln next.$$ waiting; while [ -e busy ]; do sleep 0.05; done; mv next.$$ metadata ;;
     dumpxml) echo "<domain><name>vm</name><uuid>$(cat uuid)</uuid><metadata>$(cat metadata)</metadata>"
         echo "$(cat actions)<devices>$(cat devices device)</devices></domain>" ;;
     event) exec tail --follow=name events ;;

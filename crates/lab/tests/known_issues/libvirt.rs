@@ -105,4 +105,12 @@ scripts! {
     save_without_etcd_forgets_read_only_disk, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     lifecycle_action_skips_auto_reset, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    second_start_resets_vm_without_daemon, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    committed_overlay_blocks_revert, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    late_stamp_spoils_next_save, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    restore_misses_replaced_snapshot, [Namespaces, Qemu], Fixed;
 }

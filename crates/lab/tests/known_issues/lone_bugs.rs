@@ -26,8 +26,8 @@ scripts! {
     destination_is_answered_without_peer, [], Fixed;
     fence_passes_writing_host_on_slow_array, [Fuse], Open("the fence succeeded, although host-0's");
     lost_image_ruins_whole_plain_clone, [], Open("the volume has every block, but the disk");
-    old_array_frees_pruned_names, [], Open("vm1 was given to a new disk without");
     power_cut_in_checkpoint_fails_check, [Fuse], Fixed;
+    old_array_frees_pruned_names, [], Fixed;
     recover_warns_of_deleted_image, [], Fixed;
     adoption_takes_snapshots_image, [], Fixed;
     array_crash_empties_released_volume, [Fuse], Fixed;

@@ -5,4 +5,8 @@ use super::*;
 scripts! {
     guest_keeps_template_from_removal, [Qemu], Fixed;
     parallel_allocations_collide_on_name, [], Fixed;
+    copies_of_new_volume_break_each_other, [Qemu], Fixed;
+    reader_reaches_next_proxmox_snapshot, [Qemu], Fixed;
+    reader_reaches_next_template, [Qemu], Fixed;
+    task_takes_volume_during_restart, [Qemu], Fixed;
 }

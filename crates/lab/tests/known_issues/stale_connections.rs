@@ -14,4 +14,5 @@ scripts! {
     released_volume_stays_locked, [], Fixed;
     readers_reconnect_to_other_content, [], Fixed;
     interrupted_revert_leaves_old_record, [], Fixed;
+    resized_disk_fails_vm_after_etcd_outage, [], Fixed;
 }

@@ -73,10 +73,6 @@ impl Disks {
         self.for_etcd().filter(|disk| disk.state != State::HalfRemoved).count()
     }
 
-    pub fn has_auto_reset(&self) -> bool {
-        self.0.iter().flat_map(|disk| &disk.head).any(|head| head.switches.auto_reset)
-    }
-
     pub fn has_orphans(&self) -> bool {
         self.0.iter().any(|disk| disk.state == State::Orphaned)
     }

@@ -162,3 +162,35 @@ fn a_running_desktop_is_not_left_to_restart_at_its_poweroff() {
     let actions = || fs::read_to_string(libvirt.folder.join("actions")).unwrap();
     wait_until("the action is set back", || actions().contains("destroy"));
 }
+
+#[test]
+fn a_running_vm_keeps_its_disks_while_its_daemon_is_down() {
+    let cluster = cluster_of_clones();
+    let [first, second] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS[..1]));
+    first.start();
+    let mut guest = first.connect(DISKS[0]);
+    guest.write(MIB / 2, &[1; 4096]);
+    cluster.kill(Node::Host(0)).unwrap();
+    let vouchers = || cluster.etcdctl().args(["get", "--prefix", "/blockpool/vouched/"]).succeeds();
+    wait_until("its watcher vouches for it", || !vouchers().is_empty());
+    assert_refused(second.launch(None, ""), "in use on host-0");
+    assert_eq!(bytes_of_disks(&cluster)[0], 1);
+    // Its host dies.
+    drop(first);
+    second.start();
+    assert_eq!(bytes_of_disks(&cluster)[0], 100);
+}
+
+#[test]
+fn a_disk_whose_overlay_was_committed_can_be_reset() {
+    let cluster = cluster_of_clones();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let committed = libvirt.xml("");
+    let backing = libvirt.devices.replace("<disk ", "<backingStore ").replace("</disk>", "</backingStore>");
+    libvirt.devices = format!("<disk>{backing}</disk>");
+    libvirt.start();
+    libvirt.assert_writes(1);
+    libvirt.release_with(&committed, "shutdown");
+    wait_until("the disk is detached", || is_detached(&cluster));
+    cluster.ok(&format!("disk reset {}", DISKS[0]));
+}

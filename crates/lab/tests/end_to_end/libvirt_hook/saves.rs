@@ -347,3 +347,36 @@ fn a_restore_judges_a_read_only_disk_although_etcd_was_down_at_the_save() {
     cluster.write(2, DISKS[1], 0, &[2; 512]);
     assert_refused(libvirt.launch(Some("restore"), &saved), &format!("or {} {CHANGED}", DISKS[1]));
 }
+
+#[test]
+fn a_save_under_a_stamp_that_an_earlier_run_has_sent_is_restored() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.start();
+    libvirt.put("busy", "");
+    libvirt.tell("lifecycle", "Suspended Paused");
+    wait_until("the stamp is on its way", || libvirt.folder.join("waiting").exists());
+    let late = fs::read_to_string(libvirt.folder.join("waiting")).unwrap();
+    let first = libvirt.save();
+    libvirt.launch(Some("restore"), &first).unwrap();
+    libvirt.release_with(&libvirt.xml(&late), "saved");
+    fs::remove_file(libvirt.folder.join("busy")).unwrap();
+    assert_refused(libvirt.launch(Some("restore"), &first), CHANGED);
+    libvirt.launch(Some("restore"), &late).unwrap();
+}
+
+#[test]
+fn a_restore_notices_that_a_snapshot_which_the_vm_reads_was_replaced() {
+    let cluster = cluster();
+    cluster.ok("disk create apps --layered --size 1MiB");
+    cluster.ok("disk snapshot apps stable");
+    let mut libvirt = Libvirt::new(&cluster, 0, &["apps"]);
+    libvirt.devices = libvirt.devices.replace("@vm", "/stable").replace("</disk>", "<readonly/></disk>");
+    libvirt.add_disk(DISKS[0], &[]);
+    libvirt.start();
+    libvirt.launch(Some("restore"), &libvirt.save()).unwrap();
+    let saved = libvirt.save();
+    cluster.ok("disk delete-snapshot apps stable");
+    cluster.ok("disk snapshot apps stable");
+    assert_refused(libvirt.launch(Some("restore"), &saved), &format!("or apps/stable {CHANGED}"));
+}
