@@ -6,14 +6,7 @@ The models that made and tested the fixes read these gaps in the code. None has 
 
 | Part | Lead |
 |---|---|
-| Starts | A second start takes a running VM's disks, and auto-resets them, if that VM's daemon is down or silent just then. A start must go ahead on silence, or a dead host's desktops would need a fence |
-| Starts | Nothing locks a plain disk's volume while its daemon is down |
-| Handovers | `handover --to` has no guard if the source's daemon is silent or has restarted |
 | Forgotten hosts | An owner and its peer that are forgotten, and have lost the array too, don't stop a reopen |
-| Saves | `disk delete` and `disk release` ignore a saved VM and an overlay. A power cut within a second of a disk-only snapshot leaves its overlay unmarked |
-| Saves | A snapshot of the memory and a later save share a stamp if the save was queued behind it, or the watcher was killed |
-| Saves | A changed read-only disk goes unnoticed if etcd was down at the save, or one writer stayed attached |
-| Upgrades | An idle VM that has run through the upgrade from the preview is guarded only against the hook's starts. `disk attach`, a plug and Proxmox can take its disk |
 | Exports | One can step back if it ended at a rescue, or at a plain disk's checkpoint that has yet to count |
 | Old folders | A folder that loses only its last 10 s in a power cut goes unnoticed. One that has gone back and takes over 5 s for a read gets a new head |
 | Copies of the array | `recover` knows an old one only on a host that `init` or `join` has set up |
@@ -24,9 +17,20 @@ The models that made and tested the fixes read these gaps in the code. None has 
 | Upgrades | A clone without a digest that the preview has upgraded is not served, and its release is unchecked. A slow copy of 0.2.0's array in which blocks were only overwritten passes |
 | Restores | A restored qcow2 overlay doesn't bring back a deleted image that it rests on |
 
+## Looked into, and left
+
+| Lead | Why |
+|---|---|
+| A second start takes and auto-resets the disks of a VM whose whole host is frozen or cut off, or whose daemon and watcher are both dead | Nothing tells that from a dead host, whose desktops must start with no fence. The old copy writes nothing afterwards |
+| Nothing locks a plain disk's volume while its daemon is down | Not tried. The lock guards against a QEMU that is started on the volume by mistake. It would need a process that outlives the service, for every kind of client |
+| `handover --to` has no guard if the source's daemon dies within a second of the source's first new write | The destination asks once a second. The command is the operator's word that the source has not run |
+| `disk release` ignores a saved VM and an overlay | It discards nothing: the volume has the same bytes, and the save or the overlay can be pointed at it |
+| A power cut within a second of a disk-only snapshot leaves its overlay unmarked | libvirt calls no hook for that snapshot. The disk stays attached, so rollouts wait, and the next boot with the overlay sets the mark. Only a reset after a detach or with `--force` hits it |
+| A read-only disk changes under a saved VM while one writer stays attached | It changes under the running VM in the same way, so the restore adds no harm |
+| An idle VM has run through the upgrade from the preview with a disk that was hot-plugged, or that it uses over TCP. `disk attach` and a start in Proxmox can take that disk | The preview has left no trace of that client, and its token looks like one that Proxmox has left active. libvirt's starts and plugs refuse |
+
 ## Others
 
 - A drain that is stuck on a rotten block advises a reopen, which names the damage and mends nothing.
-- An interrupted revert or resize leaves the size in etcd old, and nothing repairs it. A client that is offered that size while the array stalls gets only errors.
 - `status` doesn't show how much of a volume is unchecked. `disk check` does, but doesn't check manifests.
 - A peer that is paused while etcd is full never rejoins.

@@ -6,8 +6,8 @@
 `check_size` (crates/disk/src/procedures/requests.rs) then breaks the connection for good. Neither an attach nor a handshake that has seen the true size mends the record, so the trap stays.
 By the code, a migration's destination would meet the same. That was not run.
 
-**Fix.** A host has the disk describe itself as soon as it hears of an attach. If that or a handshake shows more than the record has, later guesses use that size.
-The record itself stays old, and so does `disk list`. The guess is still wrong if the array stalls before the description, if the daemon restarts in between, or after an interrupted revert to a smaller size.
+**Fix.** A host has the disk describe itself as soon as it hears of an attach. If that or a handshake shows another size than the record has, it mends the record.
+A first fix kept the size only in memory, and missed restarts and smaller sizes (interrupted-revert-leaves-old-record). The guess is still wrong if the array stalls between the attach and the description.
 
 **Test.** The script of this name.
 

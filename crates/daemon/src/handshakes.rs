@@ -105,12 +105,12 @@ impl Handshakes {
 
     async fn answer(self, question: Question) -> Option<Answer> {
         match question {
-            Question::Status => self.status(&[]).await,
+            Question::Status => self.status(&[], Vec::new()).await,
             Question::Withdraw(exports) => {
                 let (array, volumes) = (self.array.clone(), exports.clone());
                 // Closing may wait for a hung array, and the answer must not.
                 tokio::spawn(async move { array.withdraw(&volumes).await });
-                self.status(&exports).await
+                self.status(&exports, self.users.idle()).await
             }
             Question::Disk(disk, command) => self.mailbox.command(disk, *command).await.map(Box::new).map(Answer::Disk),
             Question::Expect(disk) => {
@@ -181,11 +181,11 @@ impl Handshakes {
         }
     }
 
-    async fn status(&self, withdrawn: &[String]) -> Option<Answer> {
+    async fn status(&self, withdrawn: &[String], idle: Vec<String>) -> Option<Answer> {
         let opening = self.catalog.opening(withdrawn);
         let mut status = self.mailbox.ask(Event::Snapshot).await?.status;
         opening.into_iter().for_each(|(name, count)| *status.clients.entry(name).or_default() += count);
-        self.users.idle().into_iter().for_each(|name| *status.clients.entry(name).or_default() += 1);
+        idle.into_iter().for_each(|name| *status.clients.entry(name).or_default() += 1);
         Some(Answer::Status(Box::new(status)))
     }
 

@@ -77,7 +77,8 @@ impl Operator {
         let silent = |why| anyhow!("{name} doesn't answer at {} ({why}); see `blockpool status`", entry.address);
         let status = self.contacts.status_now(entry.address).await.map_err(silent)?;
         ensure!(status.name == name, "{} answers at the address of {name}", status.name);
-        let used: Vec<&String> = status.clients.iter().filter(|(_, count)| **count > 0).map(|(name, _)| name).collect();
+        let clients = self.contacts.withdraw(entry.address, &[]).await.map_err(silent)?;
+        let used: Vec<&String> = clients.iter().filter(|(_, count)| **count > 0).map(|(name, _)| name).collect();
         ensure!(
             disconnect_clients || used.is_empty(),
             "{name} has clients of {}; migrate or stop their VMs first, or add --disconnect",

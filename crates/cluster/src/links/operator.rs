@@ -77,7 +77,8 @@ pub enum TokenUser {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Question {
     Status,
-    /// Forget any earlier reading of these exports, which are gone or may be about to be removed. Gives `Status`.
+    /// Forget any earlier reading of these exports, which are gone or may be about to be removed. Gives `Status`,
+    /// whose clients include the living processes that have yet to reconnect (R34).
     Withdraw(Vec<String>),
     /// It is cancelled if the operator hangs up.
     Disk(DiskId, Box<Command>),
