@@ -240,30 +240,29 @@ impl Handshakes {
         if process.is_none() && opened.disk().is_none() {
             return Ok((info, opened));
         }
-            // A reader doesn't keep a disk from being released, so it must not keep the volume locked either.
-            if let (None, Some(disk)) = (token, opened.disk()) {
-                opened.home_lock = opened.home_lock.map(|lock| lock.until(self.catalog.clone().until_ended(disk)));
-            }
-            let (home, size_bytes) = (opened.home().cloned(), info.size_bytes);
-            let reading = opened.content_read().map(|content| Reading { content, machine: self.machine });
-            let mut note = Note { process, export: name.into(), disk: opened.disk(), token, home, size_bytes, reading };
-            // It is not refused, since only its own hang-up shows that it will open the name anew (D16).
-            if let Some(earlier) = self.users.outdated_reading(&note) {
-                let why =
-                    format!("{name:?} has other content than its reader had, which gets errors until it hangs up");
-                let why = self.catalog.log_refusal(&opened.name, why);
-                opened.fail_all_requests().ok_or(why)?;
-                (info.size_bytes, note) = (earlier.size_bytes, earlier);
-            }
-            // QEMU keeps the size that it had when it connects again, and aborts if it is then offered less.
-            if let Some(Some(guess)) = opened.guessed_size()
-                && let Some(before) = self.users.size_known_to(&note)
-            {
-                let offered = before.max(size_bytes);
-                (info.size_bytes, note.size_bytes, *guess) = (offered, offered, offered..=u64::MAX);
-            }
-            let visit = Box::pin(self.users.admit(note)).await;
-            opened.visit = Some(visit.map_err(|why| self.catalog.log_refusal(&opened.name, why))?);
+        // A reader doesn't keep a disk from being released, so it must not keep the volume locked either.
+        if let (None, Some(disk)) = (token, opened.disk()) {
+            opened.home_lock = opened.home_lock.map(|lock| lock.until(self.catalog.clone().until_ended(disk)));
+        }
+        let (home, size_bytes) = (opened.home().cloned(), info.size_bytes);
+        let reading = opened.content_read().map(|content| Reading { content, machine: self.machine });
+        let mut note = Note { process, export: name.into(), disk: opened.disk(), token, home, size_bytes, reading };
+        // It is not refused, since only its own hang-up shows that it will open the name anew (D16).
+        if let Some(earlier) = self.users.outdated_reading(&note) {
+            let why = format!("{name:?} has other content than its reader had, which gets errors until it hangs up");
+            let why = self.catalog.log_refusal(&opened.name, why);
+            opened.fail_all_requests().ok_or(why)?;
+            (info.size_bytes, note) = (earlier.size_bytes, earlier);
+        }
+        // QEMU keeps the size that it had when it connects again, and aborts if it is then offered less.
+        if let Some(Some(guess)) = opened.guessed_size()
+            && let Some(before) = self.users.size_known_to(&note)
+        {
+            let offered = before.max(size_bytes);
+            (info.size_bytes, note.size_bytes, *guess) = (offered, offered, offered..=u64::MAX);
+        }
+        let visit = Box::pin(self.users.admit(note)).await;
+        opened.visit = Some(visit.map_err(|why| self.catalog.log_refusal(&opened.name, why))?);
         Ok((info, opened))
     }
 

@@ -13,6 +13,7 @@ use super::home_locks::HomeLocks;
 use super::lingering::linger;
 use super::listeners::Listeners;
 use super::mailbox::{Event, Mailbox};
+use super::migrations::Migrations;
 use super::recovery::Presence;
 use super::revocations::Revocations;
 use super::sweeper::{Stranded, Sweeper};
@@ -123,6 +124,11 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
         array: array.clone(),
         home_locks,
         users,
+        migrations: Arc::new(Migrations {
+            etcd: etcd.clone(),
+            mailbox: mailbox.clone(),
+            credentials: credentials.clone(),
+        }),
         process: None,
         machine: None,
         heard: Default::default(),
@@ -187,13 +193,11 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
 }
 
 async fn find_users(etcd: &Etcd, host: &HostConfig, has_unnoted_users: bool) -> anyhow::Result<Users> {
-    let heads =
-        if has_unnoted_users { until_etcd_answers(async || etcd.witnesses().await).await? } else { Default::default() };
+    let presume = async || users::presume(etcd, host_id(&host.name), &host.nbd_socket).await;
+    let presumed = if has_unnoted_users { until_etcd_answers(presume).await? } else { Vec::new() };
     let users = Users::beside(&host.nbd_socket).context("can't keep notes beside host.nbd_socket")?;
-    for (disk, witness) in heads {
-        for attachment in witness.head.attachments.iter().filter(|it| it.host == host_id(&host.name)) {
-            users.presume(disk, attachment.token).await;
-        }
+    for note in presumed {
+        users.await_return(note).await;
     }
     Ok(users)
 }

@@ -27,7 +27,8 @@ impl Migrations {
     pub async fn watch_source(self: Arc<Self>, name: VolumeName, disk: DiskId, incoming: Token) -> Option<()> {
         loop {
             sleep(LOOK_EVERY).await;
-            let status = self.mailbox.ask(Event::Snapshot).await?.status.host.disks.into_iter().find(|it| it.id == disk)?;
+            let status =
+                self.mailbox.ask(Event::Snapshot).await?.status.host.disks.into_iter().find(|it| it.id == disk)?;
             if status.head.as_ref()?.attachments.standing(incoming) != Standing::Incoming
                 || !status.connections.contains(&Some(incoming))
             {

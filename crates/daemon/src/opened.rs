@@ -49,7 +49,9 @@ impl Opened {
     /// None for a client with a token.
     pub fn content_read(&self) -> Option<Content> {
         (self.access == Access::ReadOnly).then(|| match &self.export {
-            Export::Disk(export) => export.snapshot.map_or(Content::Since(export.head.content_since), Content::Snapshot),
+            Export::Disk(export) => {
+                export.snapshot.map_or(Content::Since(export.head.content_since), Content::Snapshot)
+            }
             Export::Image(image) => Content::Image(image.id),
         })
     }

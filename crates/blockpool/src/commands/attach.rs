@@ -106,7 +106,11 @@ impl Operator {
                 AttachMode::Incoming { .. } => AttachmentChange::AttachIncoming { attachment, from: source },
             };
             let revokes = !matches!(options.mode, AttachMode::Incoming { .. });
-            let in_use = if revokes && !options.force { self.in_use(disk, &head, ANSWER_TO_START_WITHIN).await? } else { InUse::No };
+            let in_use = if revokes && !options.force {
+                self.in_use(disk, &head, ANSWER_TO_START_WITHIN).await?
+            } else {
+                InUse::No
+            };
             if let InUse::Awaited(why) = &in_use {
                 bail!("disk {disk} may be in use, since {why}, or take the disk with --force");
             }

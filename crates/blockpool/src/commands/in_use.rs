@@ -75,7 +75,9 @@ impl Operator {
         }
         let record = self.disk(disk).await?;
         let (rows, _) = self.look_at(vec![record.clone()]).await?;
-        if self.etcd.is_outrun(record.id, token).await? || rows.iter().flat_map(|row| &row.attachments).any(|it| it.token == token && it.source_has_run) {
+        if self.etcd.is_outrun(record.id, token).await?
+            || rows.iter().flat_map(|row| &row.attachments).any(|it| it.token == token && it.source_has_run)
+        {
             bail!(
                 "the source has written to disk {disk} since the destination's writes began to wait, and those would land \
                  on newer data; end the destination and run `blockpool disk detach {disk} {token}`"
@@ -149,7 +151,9 @@ impl InUse {
     fn ensure_no(self, disk: &str) -> Result<()> {
         match self {
             InUse::Yes(user) => bail!("disk {disk} is in use on {user}; stop its VM first"),
-            InUse::Unknown(why) | InUse::UnseenVm(why) | InUse::Awaited(why) => bail!("disk {disk} may be in use, since {why}"),
+            InUse::Unknown(why) | InUse::UnseenVm(why) | InUse::Awaited(why) => {
+                bail!("disk {disk} may be in use, since {why}")
+            }
             InUse::No => Ok(()),
         }
     }

@@ -77,7 +77,9 @@ fn step_for(
     domain: &Domain,
     held @ Held { disk, token }: &Held,
     reason: &str,
-    shared: Option<u64>, is_late: bool) -> Step {
+    shared: Option<u64>,
+    is_late: bool,
+) -> Step {
     let source = site.named_sources(domain).find(|source| source.disk == *disk);
     let is_overlaid = source.is_some_and(|source| source.layer == Layer::Backing);
     let is_written = source.is_some_and(|source| source.layer.is_written());

@@ -119,7 +119,11 @@ impl Ledger {
         let is_late = late.extract_if(.., |serial| Some(*serial) == last).count() > 0;
         late.splice(..0, get::<Option<u64>>(&sent)?.flatten().filter(|sent| Some(*sent) != last));
         late.truncate(MOST_LATE_STAMPS);
-        if late.is_empty() { remove(&path)? } else { put(&path, &late)? }
+        if late.is_empty() {
+            remove(&path)?
+        } else {
+            put(&path, &late)?
+        }
         remove(&sent).map(|()| is_late)
     }
 

@@ -111,7 +111,9 @@ async fn take(operator: &Operator, step: Step, Held { disk, token }: &Held) -> R
         Step::Detach => operator.detach(disk, *token).await,
         Step::Part(parting) => operator.part(disk, *token, parting).await,
         Step::Retire => operator.end_after_shutdown(disk, *token).await,
-        Step::RetireUncovered => operator.uncover(disk, *token).and_then(|()| operator.end_after_shutdown(disk, *token)).await,
+        Step::RetireUncovered => {
+            operator.uncover(disk, *token).and_then(|()| operator.end_after_shutdown(disk, *token)).await
+        }
         Step::Leave => {
             operator.handover(disk, Handover::From(*token)).and_then(|()| operator.detach(disk, *token)).await
         }

@@ -55,7 +55,8 @@ pub async fn activate(site: &Site, node: &Node, volume: &Volume, purpose: Purpos
                 operator.ensure_known_unused(disk, &operator.head_of(disk).await?).await?;
             }
             // Several tasks may copy a stopped VM's volume at once. The VM gets a token of its own when it starts.
-            multi_conn |= node.running_users_of(volume)?.is_empty() && (is_configured || !node.is_running(volume.name.owner)?);
+            multi_conn |=
+                node.running_users_of(volume)?.is_empty() && (is_configured || !node.is_running(volume.name.owner)?);
             (AttachMode::Start, None)
         }
         Purpose::Start => (AttachMode::Start, None),

@@ -42,7 +42,8 @@ impl Etcd {
         loop {
             let outcome = self.read(vec![get(&keys::vouched(token))]).await?;
             let Some(entry) = outcome.first(0) else { return Ok(None) };
-            let ask = |mut client: Client| async move { Ok(client.lease_time_to_live(entry.lease(), None).await?.ttl()) };
+            let ask =
+                |mut client: Client| async move { Ok(client.lease_time_to_live(entry.lease(), None).await?.ttl()) };
             let now_left = self.endpoints.call(self.patience, ask).await?;
             if now_left > std::mem::replace(&mut seconds_left, now_left) {
                 return decode(entry).map(Some);
