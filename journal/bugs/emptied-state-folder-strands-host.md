@@ -4,4 +4,8 @@
 
 **Cause,** at f518cb3a. `Managed::endpoints` in `crates/config/src/managed.rs` has no other source than the file beside etcd's data. `Machine::present_set_up` takes a host without the vault's secret for a new machine.
 
-**Open,** and untried. The script of this name shows it.
+**Fix.** The keeper starts without `endpoints.json`, and finds the members through the array ([keeping etcd](../keeping-etcd.md)). `join` gives the vault's secret back to a registered host that still has its certificate.
+
+**Test.** The script `emptied-state-folder-strands-host`, which now also demands that `join` and `invite` work afterwards.
+
+**Cost.** None.

@@ -5,4 +5,8 @@
 **Cause,** at f518cb3a. The rule needs `etcd_failures` to keep rising. `Event::Etcd` in `crates/daemon/src/driver.rs` counts only requests about disks' heads, and a disk in steady use makes none.
 The failures of the membership's lease, of watches and of `revocations::follow` are not counted.
 
-**Open,** and untried. The script of this name shows it.
+**Fix.** `blockpool_etcd_failures_total` also counts failed renewals of the host's membership, which are tried all the time. So the rules that sites have loaded already now fire.
+
+**Test.** The script `etcd-outage-raises-no-alert`.
+
+**Cost.** None.

@@ -4,4 +4,8 @@
 
 **Cause,** at f518cb3a. `Endpoints::silent` in `crates/cluster/src/etcd/endpoints.rs` asks each member for its status, and is content if it names a leader. etcd answers that from memory.
 
-**Open,** and untried. The script of this name shows it.
+**Fix.** `status` asks each member for a linearizable read, which it can answer only once it has applied the log.
+
+**Test.** The script `hung-etcd-member-passes-for-healthy`.
+
+**Cost.** None.

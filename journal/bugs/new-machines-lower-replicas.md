@@ -4,4 +4,8 @@
 
 **Cause,** at f518cb3a. `init` in `crates/blockpool/src/setup/init.rs` takes `replicas.unwrap_or(1)`, also with `--recover`. Only etcd and the hosts' files had N.
 
-**Open,** and untried. The script of this name shows it.
+**Fix.** Each daemon keeps the agreed N on the array, as a notice. `init --recover` takes it from there, and says so if the array is from a version that kept none. `redo.interval` and the fence agent are each host's own settings, and the manual says to set them again.
+
+**Test.** The script `new-machines-lower-replicas`.
+
+**Cost.** One listing at a daemon's start.

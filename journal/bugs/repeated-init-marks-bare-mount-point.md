@@ -4,4 +4,8 @@
 
 **Cause,** at f518cb3a. `ensure_mounted` is called only from `Machine::plan`, which `init` in `crates/blockpool/src/setup/init.rs` skips for a machine that is set up.
 
-**Open,** and untried. The script of this name shows it.
+**Fix.** Every run of `init` checks the mount, and opens the authority in the vault, before it marks anything.
+
+**Test.** The script `repeated-init-marks-bare-mount-point`.
+
+**Cost.** None.

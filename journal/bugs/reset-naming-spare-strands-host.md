@@ -4,4 +4,8 @@
 
 **Cause,** at f518cb3a. `reset` in `crates/blockpool/src/setup/etcd.rs` replaces all endpoints with the one address, and checks nothing unless that is its own.
 
-**Open,** and untried. The script of this name shows it.
+**Fix.** The keeper finds the members through the array, whichever address was named ([keeping etcd](../keeping-etcd.md)).
+
+**Test.** The script `reset-naming-spare-strands-host`.
+
+**Cost.** None.

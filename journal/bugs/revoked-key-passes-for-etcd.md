@@ -4,4 +4,8 @@
 
 **Cause,** at f518cb3a. `Endpoints::new` in crates/cluster/src/etcd/endpoints.rs gives the client only the authority's certificate. The list is used for callers, and for links between hosts.
 
-**Open,** and untried. The script of this name shows it.
+**Fix.** Connections to etcd, and commands' connections to hosts, pass the same gate as links (`etcd/dial.rs`). So a revoked server is refused, and cut off if it is revoked later. An operator's machine takes the list from the array.
+
+**Test.** The script `revoked-key-passes-for-etcd`.
+
+**Cost.** A descriptor for each connection to etcd. A command on an operator's machine reads two folders of the array, and waits up to 2 s for that. Not measured.

@@ -163,8 +163,8 @@ async fn a_revocation_cuts_a_link_whichever_end_has_dialled_it() {
         let dial = a.next_dial(numbered(0));
         let (dialled, answered) = link(&caller, &callee, B).await.unwrap();
         let late = link(&caller, &callee, B).await.unwrap();
-        a.links.handle_dialled(dial, dialled.through(&caller.gate), &mut a.buffers);
-        b.links.handle_answered(answered.through(&callee.gate).unwrap(), &mut b.buffers);
+        a.links.handle_dialled(dial, dialled.through(&caller.gate).await, &mut a.buffers);
+        b.links.handle_answered(answered.through(&callee.gate).await.unwrap(), &mut b.buffers);
         while b.turn().is_empty() {
             assert!(a.turn().is_empty());
         }
@@ -172,7 +172,7 @@ async fn a_revocation_cuts_a_link_whichever_end_has_dialled_it() {
         let (judge, revoked, late) =
             if is_caller_revoked { (callee, caller, late.1) } else { (caller, callee, late.0) };
         judge.gate.revoke([revoked.serial().unwrap()]);
-        assert!(late.through(&judge.gate).is_err());
+        assert!(late.through(&judge.gate).await.is_err());
         for end in [&mut a, &mut b] {
             let inputs = std::iter::repeat_with(|| end.turn()).find(|inputs| !inputs.is_empty()).unwrap();
             assert!(matches!(inputs[..], [Input::LinkDown { .. }]), "{inputs:?}");

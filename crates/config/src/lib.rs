@@ -1,6 +1,7 @@
 //! The one TOML file that the daemon and the operator's commands read.
 
 mod managed;
+mod registers;
 
 pub use managed::{Managed, Seat};
 
@@ -136,11 +137,17 @@ impl Config {
         self.host.as_ref().ok_or(ConfigError::NoHost)
     }
 
-    /// Their gate starts with the revocations that this host has saved, if it can read them. etcd and the array have
-    /// those too.
+    /// Their gate starts with the lists that this host has saved, if it can read them. etcd and the array have those too.
     pub fn credentials(&self) -> Result<Credentials, TlsError> {
         let credentials = Credentials::load(&self.tls.dir)?;
-        credentials.gate.revoke(self.etcd.managed.iter().flat_map(Managed::revoked).flatten());
+        let gate = &credentials.gate;
+        gate.consult(registers::on_array(self.array.clone()));
+        if let Some(managed) = &self.etcd.managed {
+            gate.revoke(managed.revoked().unwrap_or_default());
+            gate.note_issued(managed.issued().unwrap_or_default().into_iter().chain(credentials.serial()));
+            gate.consult(registers::on_own_disk(managed.clone()));
+            gate.demand_record();
+        }
         Ok(credentials)
     }
 

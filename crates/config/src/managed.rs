@@ -17,6 +17,8 @@ const PEER_PORT: u16 = 2380;
 const ENDPOINTS: &str = "endpoints.json";
 const SEAT: &str = "seat.json";
 const SEAT_LOCK: &str = "seat.lock";
+const ISSUED: &str = "issued.json";
+const MOVED_TO: &str = "moved-to.json";
 const REVOKED: &str = "revoked.json";
 const TRACE: &str = "trace.json";
 const VAULT_SECRET: &str = "vault-secret.json";
@@ -109,6 +111,29 @@ impl Managed {
 
     pub fn set_revoked(&self, revoked: &BTreeSet<Serial>) -> Result<(), TlsError> {
         self.write(REVOKED, revoked, PUBLIC)
+    }
+
+    /// The certificates that this host has seen on record, so that it knows the others without etcd and the array.
+    pub fn issued(&self) -> Result<BTreeSet<Serial>, TlsError> {
+        Ok(self.read(ISSUED)?.unwrap_or_default())
+    }
+
+    pub fn set_issued(&self, issued: &BTreeSet<Serial>) -> Result<(), TlsError> {
+        self.write(ISSUED, issued, PUBLIC)
+    }
+
+    /// With the address that its member has taken since the machine gave up the configured one, if it has.
+    pub fn as_moved(&self) -> Result<Managed, TlsError> {
+        Ok(Managed { address: self.read(MOVED_TO)?.flatten().unwrap_or(self.address), dir: self.dir.clone() })
+    }
+
+    pub fn set_moved_to(&self, address: Option<IpAddr>) -> Result<(), TlsError> {
+        self.write(MOVED_TO, &address, PUBLIC)
+    }
+
+    /// Has the key and the certificate of a member that has moved to this address.
+    pub fn moved_tls_dir(&self) -> PathBuf {
+        self.dir.join(format!("tls-{}", self.address))
     }
 
     /// The last one that this host's daemon has left on the array.

@@ -42,6 +42,10 @@ pub struct BackgroundIo {
 }
 
 impl BackgroundIo {
+    pub fn stats(&self) -> BackgroundStats {
+        BackgroundStats { etcd_failures: self.stats.etcd_failures + self.etcd.failed_renewals(), ..self.stats }
+    }
+
     pub fn array(&mut self, tag: u64, op: ArrayOp) -> AbortHandle {
         match op {
             ArrayOp::Read { .. } => self.stats.array_reads += 1,
@@ -116,7 +120,7 @@ impl BackgroundIo {
                 tokio::time::sleep(dial.after).await;
             }
             let attempt = async { links::dial(tls, addresses.find(dial.peer).await?, me, dial.peer, dial.lane).await };
-            Event::Dialled(dial, attempt.await.and_then(|greeted| greeted.through(&gate)).map(Box::new))
+            Event::Dialled(dial, async { attempt.await?.through(&gate).await }.await.map(Box::new))
         });
     }
 

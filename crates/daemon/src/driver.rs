@@ -369,7 +369,7 @@ impl Driver {
             usage,
             clients: self.shards.client_stats(),
             links: self.shards.link_stats(),
-            background: self.background.stats,
+            background: self.background.stats(),
         }
     }
 }

@@ -91,9 +91,9 @@ impl Handshakes {
     ) -> io::Result<()> {
         heard.await_first_bytes(&socket, Some(knock)).await?;
         match links::answer(tls, socket, me).await? {
-            Caller::Host(greeted) => self.mailbox.post(Event::Answered(Box::new(greeted.through(&self.gate)?))),
+            Caller::Host(greeted) => self.mailbox.post(Event::Answered(Box::new(greeted.through(&self.gate).await?))),
             Caller::Operator(stream) => {
-                let (pass, background) = (self.gate.admit(&stream)?, self.background.clone());
+                let (pass, background) = (self.gate.admit(&stream).await?, self.background.clone());
                 background.spawn(async move {
                     let _pass = pass;
                     links::serve_operator(stream, move |question| self.clone().answer(question)).await
@@ -211,7 +211,7 @@ impl Handshakes {
         match handshake.negotiate(&mut socket, &mut self.clone(), Tls::Required).await? {
             Outcome::StartTls => {
                 let stream = TlsStream::from(blockpool_cluster::tls::accept(tls, socket).await?);
-                let pass = self.gate.admit(&stream)?;
+                let pass = self.gate.admit(&stream).await?;
                 // The set ends its task if this exchange is ended.
                 let (mut rest, background) = (JoinSet::new(), self.background.clone());
                 rest.spawn_on(self.negotiate(handshake, stream, Some(pass)), &background);

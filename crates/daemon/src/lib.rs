@@ -20,6 +20,7 @@ mod driver;
 mod errands;
 mod fence_agent;
 mod former_owners;
+mod generation;
 mod handshakes;
 mod heap;
 mod home_locks;
@@ -49,6 +50,7 @@ mod sweeper;
 mod testing;
 mod users;
 
+pub use generation::Generation;
 pub use machine_memory::check as check_memory;
 pub use users::holders_here;
 
@@ -96,7 +98,7 @@ fn serve(config: &Config, host: &HostConfig, heap: heap::Heap) -> anyhow::Result
 pub async fn run_keeper(config: &Config) -> anyhow::Result<()> {
     let managed = config.etcd.managed.as_ref().context("this site runs an etcd of its own")?;
     let _last_lines = start_logging()?;
-    keeper::run(&config.host()?.name, managed, config.credentials()?).await
+    keeper::run(config, managed).await
 }
 
 /// Runs the process that makes a daemon's writes to an array of files, until that daemon has gone and they have returned.

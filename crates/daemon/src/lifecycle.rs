@@ -8,6 +8,7 @@ use super::copies::{self, Tracer};
 use super::driver::Driver;
 use super::fence_agent::{self, FenceAgent};
 use super::former_owners::FormerOwners;
+use super::generation::Generation;
 use super::handshakes::Handshakes;
 use super::home_locks::HomeLocks;
 use super::lingering::linger;
@@ -73,6 +74,8 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     let (store, (), ()) = tokio::join!(store_settings(&array), close_to_others(&array), revocations.read_array());
     // If only the array knew that this host is revoked, etcd now refuses to register it.
     until_etcd_answers(async || revocations.merge_with_etcd().await).await?;
+    let generation = Generation { etcd: etcd.clone(), notices: revocations.notices.clone() };
+    until_etcd_answers(async || generation.check_and_raise(VISIT_TIMEOUT).await).await?;
     let is_free = async |last: &HostEntry| name::check_is_free(last, host, &listeners.port, &credentials).await;
     until_etcd_answers(async || name::check_may_set_replicas(&etcd, config.replicas, &host.name, &is_free).await)
         .await?;

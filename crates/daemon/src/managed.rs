@@ -14,6 +14,7 @@ const REMOVE_INVITATIONS_EVERY: Duration = Duration::from_secs(60);
 pub fn start_chores(config: &Config, etcd: &Etcd) {
     if let Some((managed, vault)) = config.vault() {
         tokio::spawn(follow_endpoints(managed.clone(), etcd.clone()));
+        tokio::spawn(save_first_certificates(managed.clone(), etcd.clone()));
         tokio::spawn(remove_expired_invitations(vault));
     }
 }
@@ -26,6 +27,16 @@ async fn follow_endpoints(managed: Managed, etcd: Etcd) {
         }
         sleep(READ_ENDPOINTS_EVERY).await;
     }
+}
+
+/// After an upgrade, `blockpool-etcd` may still run a version that saves none. Commands need them while the array is down.
+async fn save_first_certificates(managed: Managed, etcd: Etcd) {
+    let Ok(holdings) = etcd.certificates().await else { return };
+    tokio::task::spawn_blocking(move || {
+        if managed.issued().is_ok_and(|saved| saved.is_empty()) {
+            _ = managed.set_issued(&holdings.into_iter().map(|holding| holding.serial).collect());
+        }
+    });
 }
 
 async fn remove_expired_invitations(vault: Vault) {

@@ -64,6 +64,7 @@ impl Presence {
         let has_arrived = matches!(timeout(SIGN_WITHIN, signer.arrive()).await, Ok(Ok(())));
         let ((ends, has_ended), mut tasks) = (watch::channel(false), JoinSet::new());
         let (answered, quick_looks) = Default::default();
+        tasks.spawn(keep_replicas(signer.notices.clone(), etcd.clone()));
         tasks.spawn(Listener { signer: signer.clone(), array, etcd, answered, quick_looks, has_ended: ends }.run());
         tasks.spawn(signer.clone().stay(has_arrived, members));
         Presence { signer, has_ended, tasks }
@@ -79,6 +80,18 @@ impl Presence {
         self.tasks.shutdown().await;
         let Signer { notices, me, .. } = &self.signer;
         _ = timeout(SIGN_WITHIN, notices.sign_out_if(|it| (&it.name, it.run) == (&me.name, me.run))).await;
+    }
+}
+
+/// `blockpool init --recover` takes N from the array.
+async fn keep_replicas(notices: Notices, etcd: Etcd) {
+    loop {
+        if let Ok(Some(replicas)) = etcd.replicas().await
+            && notices.keep_replicas(replicas).await.is_ok()
+        {
+            return;
+        }
+        sleep(LOOK_EVERY).await;
     }
 }
 

@@ -35,9 +35,12 @@ impl Revocations {
         self.etcd.revoke(&self.merge(self.etcd.revoked().await?)).await
     }
 
-    /// For a daemon that starts.
+    /// For a daemon that starts. It also learns the issued certificates from etcd, in case the array is silent.
     pub async fn read_array(&self) {
-        if let Ok(Ok(listed)) = timeout(FIRST_LOOK_WITHIN, self.notices.revocations::<Serial>()).await {
+        let revoked = timeout(FIRST_LOOK_WITHIN, self.notices.revocations::<Serial>());
+        let (revoked, issued) = tokio::join!(revoked, self.etcd.certificates());
+        self.gate.note_issued(issued.into_iter().flatten().map(|holding| holding.serial));
+        if let Ok(Ok(listed)) = revoked {
             self.gate.revoke(listed);
         }
     }

@@ -18,7 +18,7 @@ pub async fn run(config: &Config, watch: bool, json: bool) -> Result<ExitCode> {
         keep_live(&operator, json).await;
         return Ok(ExitCode::SUCCESS);
     }
-    let status = operator.status().await.map_err(with_effects)?;
+    let status = operator.if_current(operator.status()).await.map_err(with_effects)?;
     if json {
         print::json(&status)
     } else {
@@ -47,7 +47,7 @@ async fn keep_live(operator: &Operator, json: bool) {
     let top = if std::io::stdout().is_terminal() { CLEAR_SCREEN } else { "\n" };
     let mut before: Option<Status> = None;
     loop {
-        let status = operator.status().await.map_err(with_effects);
+        let status = operator.if_current(operator.status()).await.map_err(with_effects);
         let is_read = match (&status, &before) {
             (Ok(status), _) if json => print::json(status),
             (Err(error), _) if json => {

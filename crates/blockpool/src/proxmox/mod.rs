@@ -108,6 +108,13 @@ async fn answer(site: &Site, Place { root, storage }: Place, call: Call) -> Resu
     let node = Node::at(root);
     match call {
         Call::Locate { volume, snapshot } => return locate(site, &storage.volume(volume), snapshot.as_deref()),
+        Call::Storage(call) if call.changes_names() => {
+            return site
+                .operator()
+                .await?
+                .changing_names(async |it| Storage::new(it, storage).answer(call).await)
+                .await;
+        }
         Call::Storage(call) => return Storage::new(site.operator().await?, storage).answer(call).await,
         Call::Activate { volume } => activation::activate(site, &node, &storage.volume(volume), Purpose::Use).await?,
         Call::Start { volume, migrated_from } => {

@@ -79,6 +79,12 @@ struct Row {
     parent: Option<String>,
 }
 
+impl Call {
+    pub fn changes_names(&self) -> bool {
+        matches!(self, Call::Allocate { .. } | Call::Clone { .. } | Call::Template { .. } | Call::Free { .. })
+    }
+}
+
 impl Storage {
     pub fn new(operator: Operator, id: StorageId) -> Storage {
         // In the place of an operator's word, `naming` asks the hosts.

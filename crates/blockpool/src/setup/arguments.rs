@@ -22,7 +22,7 @@ pub enum Command {
         /// This machine's address on the network between the hosts
         #[arg(long, value_name = "IP")]
         address: IpAddr,
-        /// How many other hosts hold each write before it is acknowledged [default: 1]
+        /// How many other hosts hold each write before it is acknowledged [default: 1, or with --recover what the site had]
         #[arg(long, value_name = "N")]
         replicas: Option<usize>,
         /// The array is that of a cluster whose hosts are all gone: bring its images and disks back

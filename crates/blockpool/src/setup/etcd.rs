@@ -12,7 +12,7 @@ const ANSWERS_WITHIN: Duration = Duration::from_secs(3);
 /// Only the seat changes here. The service sets the old data aside when it takes its new one.
 pub async fn reset(config: &Config, first: IpAddr) -> Result<()> {
     let managed = config.etcd.managed.as_ref().context("this site runs an etcd of its own; see docs/own-etcd.md")?;
-    let (lock, is_first) = (managed.lock_seat()?, first == managed.address);
+    let (lock, is_first) = (managed.lock_seat()?, first == managed.as_moved()?.address);
     if is_first {
         // Members that are only electing a leader would go on as a second etcd, so none may run at all.
         for member in managed.endpoints().iter().flatten().filter_map(|url| Managed::port_of(url)) {

@@ -1,23 +1,28 @@
 //! `blockpool init`.
 
 use super::arguments::{HostOptions, USUAL_VALIDITY, parse_validity};
-use super::invitation::{Invitation, invite};
-use super::machine::{Machine, ensure_same};
+use super::invitation::{Invitation, authority, invite};
+use super::machine::{Machine, ensure_mounted, ensure_same};
 use super::services;
-use crate::commands::{Consent, init_array, recover};
+use crate::commands::{Consent, Operator, init_array, recover};
 use anyhow::{Result, ensure};
 use blockpool_array::Array;
+use blockpool_array::notices::Notices;
 use blockpool_cluster::tls::{Authority, Secret, Vault};
 use blockpool_config::{Config, Managed, RedoConfig, Seat};
+use blockpool_disk::MAX_REPLICAS;
 use std::net::IpAddr;
 
 pub async fn init(address: IpAddr, replicas: Option<usize>, recovers: bool, options: &HostOptions) -> Result<String> {
     let machine = Machine::take(address)?;
     let config = match machine.present_set_up()? {
         Some((config, _)) => config,
-        None => set_up(&machine, replicas.unwrap_or(1), recovers, options).await?,
+        None => set_up(&machine, replicas, recovers, options).await?,
     };
     ensure_same(&config, Some(address), replicas, options)?;
+    // A repeated run may come after a reboot. Only the folder that the first run took for the array has the authority.
+    ensure_mounted(&options.array)?;
+    authority(&config)?;
     services::start(services::ETCD)?;
     services::wait_for_seat(&machine.managed).await?;
     if recovers {
@@ -25,27 +30,40 @@ pub async fn init(address: IpAddr, replicas: Option<usize>, recovers: bool, opti
     } else {
         init_array(&config, false).await?;
     }
+    let name = &config.host()?.name;
+    Operator::connect(&config).await?.record_certificate(&config.credentials()?.serial()?, name).await?;
     services::start(services::DAEMON)?;
-    let (name, command) = (&config.host()?.name, invite(&config, parse_validity(USUAL_VALIDITY)?).await?);
+    let command = invite(&config, parse_validity(USUAL_VALIDITY)?).await?;
     Ok(format!("{name} is running. On each other host, within {USUAL_VALIDITY}, run:\n\n{command}"))
 }
 
-async fn set_up(machine: &Machine, replicas: usize, recovers: bool, options: &HostOptions) -> Result<Config> {
+async fn set_up(machine: &Machine, replicas: Option<usize>, recovers: bool, options: &HostOptions) -> Result<Config> {
     let cluster = Invitation {
         vault_secret: Secret::draw(),
         endpoints: vec![Managed::client_url_at(machine.managed.address)],
-        replicas,
+        replicas: replicas.unwrap_or(1),
         redo: RedoConfig::default(),
         fence: None,
     };
-    let config = machine.plan(options, &cluster).await?;
-    let is_marked = Array::new(&config.array, None).read_marker().await?.is_some();
+    let mut config = machine.plan(options, &cluster).await?;
+    let array = Array::new(&config.array, None);
+    let former = array.read_marker().await?;
+    let is_marked = former.is_some();
     ensure!(
         recovers || !is_marked,
         "this array has a cluster; run `blockpool invite` on one of its hosts to join it, or if they are all gone for \
          good, add --recover"
     );
     ensure!(is_marked || !recovers, "there is no array's marker here, so nothing to recover; check the mount");
+    if let (Some(former), None) = (former, replicas) {
+        match Notices::new(array, former).replicas().await?.filter(|kept| (1..=MAX_REPLICAS).contains(kept)) {
+            Some(kept) => config.replicas = kept,
+            None => eprintln!(
+                "blockpool: this array doesn't say which N its site had, so N is 1; docs/operations.md, Sizing, says \
+                 how to change it"
+            ),
+        }
+    }
     let authority = Authority::generate()?;
     Vault::on(&options.array).keep_authority(cluster.vault_secret, &authority)?;
     let issued = machine.issue_certificate(&authority, &config.host()?.name)?;

@@ -24,6 +24,8 @@ const HOST_PORT: u16 = 7400;
 const METRICS_PORT: u16 = 7401;
 /// What docs/operations.md advises for a large fleet.
 const MOST_USUAL_MEMORY_BYTES: u64 = 8 * GIB;
+/// The first with learners.
+const OLDEST_ETCD: [u32; 2] = [3, 4];
 const HEADER: &str = "# Written by `blockpool init` or `join`, and yours to edit.\n\
                       # /usr/share/blockpool/blockpool.toml explains each setting.\n\n";
 
@@ -55,6 +57,12 @@ impl Machine {
         Ok(None)
     }
 
+    /// The configuration that an earlier run has written, if it came with a whole certificate from this authority.
+    pub fn config_under(&self, authority: &Authority) -> Option<Config> {
+        let config = Config::load(DEFAULT_PATH.as_ref()).ok()?;
+        config.credentials().is_ok_and(|own| authority.is_root_of(&own) && own.client().is_ok()).then_some(config)
+    }
+
     /// Checks all that could keep the services from starting, and writes nothing on this machine.
     pub async fn plan(&self, options: &HostOptions, cluster: &Invitation) -> Result<Config> {
         let directory = std::path::absolute(&options.array)?;
@@ -81,8 +89,7 @@ impl Machine {
                 format!("can't listen on {port}; check --address, and that no other program uses it")
             })?;
         }
-        let etcd = std::process::Command::new("etcd").arg("--version").output();
-        etcd.context("can't run etcd; install the package etcd-server")?;
+        check_etcd()?;
         ensure_mounted(&options.array)?;
         Array::new(&config.array, None).check_mount().await?;
         Ok(config)
@@ -152,6 +159,7 @@ impl Machine {
         authority.hand_out(CertRole::Host, issued)?;
         self.managed.set_endpoints(&cluster.endpoints)?;
         self.managed.set_seat(seat)?;
+        self.managed.set_moved_to(None)?;
         Ok(self.managed.set_vault_secret(Some(cluster.vault_secret))?)
     }
 }
@@ -182,8 +190,21 @@ pub fn ensure_same(
     Ok(())
 }
 
+fn check_etcd() -> Result<()> {
+    let ran = std::process::Command::new("etcd").arg("--version").output();
+    let said = ran.context("can't run etcd; install the package etcd-server")?.stdout;
+    let said = String::from_utf8_lossy(&said);
+    let Some(version) = said.lines().find_map(|line| line.strip_prefix("etcd Version: ")) else { return Ok(()) };
+    let [major, minor] = OLDEST_ETCD;
+    ensure!(
+        version.split('.').map_while(|number| number.parse::<u32>().ok()).ge(OLDEST_ETCD),
+        "this machine's etcd {version} is too old; install version {major}.{minor} or later"
+    );
+    Ok(())
+}
+
 /// A bare mount point would become an array that no other host sees.
-fn ensure_mounted(array: &Path) -> Result<()> {
+pub fn ensure_mounted(array: &Path) -> Result<()> {
     let mount = |path: &Path| statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID).map(|found| found.stx_mnt_id);
     let advice =
         || format!("nothing is mounted at {}; mount the shared storage, or name it with --array", array.display());

@@ -1,7 +1,7 @@
 //! Starting and stopping a host's two services.
 
 use anyhow::{Context, Result, ensure};
-use blockpool_cluster::etcd::VOTERS;
+use blockpool_cluster::etcd::{Etcd, VOTERS};
 use blockpool_config::{Managed, Seat};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -22,10 +22,31 @@ pub fn stop(unit: &str) -> Result<()> {
     systemctl(&["disable", "--now"], unit)
 }
 
-/// Returns once this host votes in etcd, or etcd has enough members without it.
+/// Returns once this host votes in etcd.
 pub async fn wait_for_seat(managed: &Managed) -> Result<()> {
+    wait_until(managed, async || Ok(votes(managed)?.then_some(()))).await
+}
+
+/// Returns once this host votes in etcd, or etcd has enough members without it. Gives how many vote.
+pub async fn wait_for_members(managed: &Managed, etcd: &Etcd) -> Result<usize> {
+    wait_until(managed, async || {
+        let (votes, census, own) = (votes(managed)?, etcd.census().await?, managed.as_moved()?.peer_url());
+        let (is_listed, voters) = (census.voters().any(|voter| voter.peer_url == own), census.voters().count());
+        Ok(if is_listed { votes } else { voters >= VOTERS }.then_some(voters.min(VOTERS)))
+    })
+    .await
+}
+
+fn votes(managed: &Managed) -> Result<bool> {
+    Ok(matches!(managed.seat()?, Seat::Voting { .. }))
+}
+
+async fn wait_until<T>(managed: &Managed, look: impl AsyncFn() -> Result<Option<T>>) -> Result<T> {
     let deadline = Instant::now() + SEATED_WITHIN;
-    while !matches!(managed.seat()?, Seat::Voting { .. }) && managed.endpoints()?.len() < VOTERS {
+    loop {
+        if let Some(found) = look().await? {
+            return Ok(found);
+        }
         ensure!(
             Instant::now() < deadline,
             "this host has yet to become a member of etcd, and goes on trying; check that all members run and can reach \
@@ -34,7 +55,6 @@ pub async fn wait_for_seat(managed: &Managed) -> Result<()> {
         );
         sleep(POLL).await;
     }
-    Ok(())
 }
 
 fn systemctl(verb: &[&str], unit: &str) -> Result<()> {

@@ -8,6 +8,7 @@ use super::{Etcd, EtcdError, keys};
 use blockpool_block::{DiskId, DiskRecord, Image, ImageId, Volume, VolumeId};
 use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, TxnOp};
 use serde::{Deserialize, Serialize};
+use std::sync::atomic::Ordering;
 
 const NAMES_AT_ONCE: i64 = 32;
 
@@ -141,6 +142,11 @@ fn is_published(image: &Image) -> Compare {
 }
 
 impl Etcd {
+    /// Whether this process may have.
+    pub fn has_changed_names(&self) -> bool {
+        self.has_changed_names.load(Ordering::Relaxed)
+    }
+
     pub async fn former_disk(&self, name: &str) -> Result<Option<FormerDisk>, EtcdError> {
         self.read(vec![get(&keys::former_disk(name))]).await?.first(0).map(decode).transpose()
     }
@@ -302,6 +308,7 @@ impl Etcd {
     ) -> Result<bool, EtcdError> {
         let (key, value) = (keys::name(name), encode(&named));
         also.push(put(&key, value.clone()));
+        self.has_changed_names.store(true, Ordering::Relaxed);
         let outcome = self.txn(when, also, vec![get(&key)]).await?;
         Ok(outcome.held || outcome.first(0).is_some_and(|stored| stored.value() == value))
     }

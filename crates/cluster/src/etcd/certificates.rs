@@ -27,12 +27,7 @@ impl Etcd {
     }
 
     pub async fn certificates(&self) -> Result<BTreeSet<Holding>, EtcdError> {
-        Ok(self
-            .list(keys::CERTIFICATES)
-            .await?
-            .iter()
-            .filter_map(|stored| Holding::parse(last_part(stored)?))
-            .collect())
+        Ok(holdings(&self.list(keys::CERTIFICATES).await?))
     }
 
     pub async fn revoke(&self, serials: &[Serial]) -> Result<(), EtcdError> {
@@ -45,6 +40,10 @@ impl Etcd {
     pub async fn revoked(&self) -> Result<BTreeSet<Serial>, EtcdError> {
         Ok(serials(&self.list(keys::REVOKED).await?))
     }
+}
+
+pub(super) fn holdings(certificates: &[KeyValue]) -> BTreeSet<Holding> {
+    certificates.iter().filter_map(|stored| Holding::parse(last_part(stored)?)).collect()
 }
 
 pub(super) fn serials(revoked: &[KeyValue]) -> BTreeSet<Serial> {

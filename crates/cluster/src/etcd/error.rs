@@ -15,6 +15,11 @@ pub enum EtcdError {
          docs/recovery.md says"
     )]
     Restored,
+    #[error(
+        "this etcd's records are out of date, since a recovery has made its array another cluster's array; use the \
+         etcd that was recovered, as docs/recovery.md says"
+    )]
+    Outdated,
     /// The etcd that answers now may be a sound one, so this must not advise emptying it.
     #[error("etcd was emptied or replaced after this process started; see `blockpool status`")]
     Replaced,

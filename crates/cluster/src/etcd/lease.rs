@@ -46,6 +46,7 @@ impl Lease {
                 Err(_) => {}
             }
             complained = true;
+            self.etcd.failed_renewals.fetch_add(1, Ordering::Relaxed);
             sleep(RETRY_AFTER).await;
         }
     }

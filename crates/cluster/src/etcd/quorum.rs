@@ -1,16 +1,18 @@
 //! etcd's own members, where blockpool manages them. None of this depends on the identity of etcd's keys.
 
-use super::certificates::serials;
-use super::client::{decode, get, get_all, send};
+use super::certificates::{holdings, serials};
+use super::client::{count_all, decode, get, get_all, send};
 use super::endpoints::{Endpoints, ONE_ROUND, Patience};
 use super::registry::{HostEntry, host_id};
 use super::{Etcd, EtcdError, keys};
 use crate::tls::{Credentials, Serial};
+use blockpool_block::ClusterId;
 use etcd_client::{Client, Member, MemberAddOptions, Txn, WatchOptions};
 use std::collections::BTreeSet;
 
 /// So many outlive the loss of one. More would slow every change down, and a lost etcd is rebuilt from the array.
 pub const VOTERS: usize = 3;
+const MEMBER_PREFIX: &str = "blockpool/";
 
 #[derive(Clone, Debug)]
 pub struct EtcdMember {
@@ -20,6 +22,8 @@ pub struct EtcdMember {
     pub client_url: Option<String>,
     /// It gets etcd's log and has no vote, so no quorum depends on it.
     pub is_learner: bool,
+    /// Its host's. Only a census gives it, for a member that has started.
+    pub domain: Option<String>,
 }
 
 impl From<&Member> for EtcdMember {
@@ -29,13 +33,14 @@ impl From<&Member> for EtcdMember {
             peer_url: member.peer_urls().first().cloned().unwrap_or_default(),
             client_url: member.client_urls().first().cloned(),
             is_learner: member.is_learner(),
+            domain: None,
         }
     }
 }
 
 /// It sets the members that blockpool runs apart from those of a site's own etcd, which it leaves alone.
 pub fn member_name(host: &str) -> String {
-    format!("blockpool/{host}")
+    format!("{MEMBER_PREFIX}{host}")
 }
 
 /// What a quorum has just told one host.
@@ -44,15 +49,28 @@ pub struct Census {
     pub revision: i64,
     pub members: Vec<EtcdMember>,
     pub revoked: BTreeSet<Serial>,
-    /// The host's daemon has registered, and has not been forgotten since.
-    pub is_host_known: bool,
-    /// It has registered, and has been forgotten since.
-    pub is_host_forgotten: bool,
+    /// How many are on record.
+    pub certificates: usize,
+    /// What the array's marker must say.
+    pub cluster: Option<ClusterId>,
+    /// The entry under the name of the host that has asked.
+    pub host: Option<HostEntry>,
 }
 
 impl Census {
     pub fn voters(&self) -> impl Iterator<Item = &EtcdMember> {
         self.members.iter().filter(|member| !member.is_learner)
+    }
+
+    /// The failure domains that have a voter.
+    pub fn domains(&self) -> BTreeSet<&str> {
+        self.voters().filter_map(|voter| voter.domain.as_deref()).collect()
+    }
+
+    /// The voters whose domain has another.
+    pub fn crowded_voters(&self) -> impl Iterator<Item = &EtcdMember> {
+        let neighbours = |voter: &EtcdMember| self.voters().filter(|other| other.domain == voter.domain).count();
+        self.voters().filter(move |voter| voter.domain.is_some() && neighbours(voter) > 1)
     }
 
     pub fn endpoints(&self) -> Vec<String> {
@@ -79,25 +97,14 @@ impl Quorum {
     }
 
     /// With a `cluster_id`, members of any other count as silent.
-    pub async fn census(&self, host: &str, cluster_id: Option<u64>) -> Result<Census, EtcdError> {
-        let ask = |mut client: Client| async move {
-            // The read comes first. A member answers it only once it has caught up, and lists the members from memory.
-            let gets = [get(&keys::host(host_id(host))), get_all(keys::REVOKED)];
-            let read = send(&client, Txn::new().and_then(gets)).await?;
-            if cluster_id.is_some_and(|id| id != read.cluster_id) {
-                return Err(EtcdError::Unreachable("it belongs to another etcd; see docs/recovery.md".into()));
-            }
-            let entry = read.first(0).map(decode::<HostEntry>).transpose()?;
-            Ok(Census {
-                cluster_id: read.cluster_id,
-                revision: read.revision,
-                members: client.member_list().await?.members().iter().map(EtcdMember::from).collect(),
-                revoked: serials(read.all(1)),
-                is_host_known: entry.as_ref().is_some_and(|entry| !entry.retired),
-                is_host_forgotten: entry.is_some_and(|entry| entry.retired),
-            })
-        };
-        self.0.call(ONE_ROUND, ask).await
+    pub async fn census(&self, host: Option<&str>, cluster_id: Option<u64>) -> Result<Census, EtcdError> {
+        self.0.call(ONE_ROUND, |client| take_census(client, host, cluster_id)).await
+    }
+
+    /// The certificates that are on record.
+    pub async fn issued(&self) -> Result<Vec<Serial>, EtcdError> {
+        let read = |client| async move { send(&client, Txn::new().and_then([get_all(keys::CERTIFICATES)])).await };
+        Ok(holdings(self.0.call(ONE_ROUND, read).await?.all(0)).into_iter().map(|it| it.serial).collect())
     }
 
     /// Gives its id, and all members.
@@ -131,7 +138,35 @@ impl Quorum {
     }
 }
 
+async fn take_census(mut client: Client, host: Option<&str>, cluster_id: Option<u64>) -> Result<Census, EtcdError> {
+    let entry_of = |host: Option<&str>| get(&host.map_or(keys::NOTHING.into(), |host| keys::host(host_id(host))));
+    // The read comes first. A member answers it only once it has caught up, and lists the members from memory.
+    let gets = [entry_of(host), get_all(keys::REVOKED), count_all(keys::CERTIFICATES), get(keys::CLUSTER)];
+    let read = send(&client, Txn::new().and_then(gets)).await?;
+    if cluster_id.is_some_and(|id| id != read.cluster_id) {
+        return Err(EtcdError::Unreachable("it belongs to another etcd; see docs/recovery.md".into()));
+    }
+    let list = client.member_list().await?;
+    let gets = Vec::from_iter(list.members().iter().map(|member| entry_of(member.name().strip_prefix(MEMBER_PREFIX))));
+    let entries = send(&client, Txn::new().and_then(gets)).await?;
+    let domain = |index| Some(decode::<HostEntry>(entries.first(index)?).ok()?.domain);
+    let members = list.members().iter().enumerate();
+    Ok(Census {
+        cluster_id: read.cluster_id,
+        revision: read.revision,
+        members: members.map(|(index, member)| EtcdMember { domain: domain(index), ..member.into() }).collect(),
+        revoked: serials(read.all(1)),
+        certificates: read.count(2),
+        cluster: read.first(3).map(decode).transpose()?,
+        host: read.first(0).map(decode).transpose()?,
+    })
+}
+
 impl Etcd {
+    pub async fn census(&self) -> Result<Census, EtcdError> {
+        self.endpoints.call(self.patience, |client| take_census(client, None, None)).await
+    }
+
     /// Takes a host's member out of etcd, if blockpool runs one there. etcd refuses if the rest would have no quorum.
     pub async fn remove_member_of(&self, host: &str) -> Result<(), EtcdError> {
         let remove = |mut client: Client| async move {

@@ -70,8 +70,8 @@ pub struct Greeted {
 
 impl Greeted {
     /// The link then ends when the other host's certificate is revoked.
-    pub fn through(self, gate: &Gate) -> io::Result<Greeted> {
-        Ok(Greeted { pass: Some(gate.admit(&self.stream)?), ..self })
+    pub async fn through(self, gate: &Gate) -> io::Result<Greeted> {
+        Ok(Greeted { pass: Some(gate.admit(&self.stream).await?), ..self })
     }
 }
 

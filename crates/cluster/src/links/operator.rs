@@ -138,6 +138,7 @@ impl HostClient {
         let tls = credentials.client().map_err(io::Error::other)?;
         let socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
         let stream = greet(tls, socket, CallFor::Operator).await?;
+        drop(credentials.gate.admit(&stream).await?);
         let (sender, questions) = mpsc::channel(64);
         tokio::spawn(converse(stream, questions));
         Ok(HostClient(sender))

@@ -64,6 +64,10 @@ impl Authority {
         })
     }
 
+    pub fn is_root_of(&self, credentials: &Credentials) -> bool {
+        credentials.ca_pem == self.cluster.cert_pem
+    }
+
     /// Writes a new key and its certificate to `out_dir`, replacing any that are there.
     pub fn enrol(&self, role: CertRole, name: &str, addresses: &[String], out_dir: &Path) -> Result<(), TlsError> {
         self.hand_out(role, &self.issue(role, name, addresses, out_dir)?)

@@ -49,6 +49,11 @@ impl Credentials {
         self.try_client().map(Arc::new).map_err(|reason| self.unusable(reason))
     }
 
+    /// For dialling etcd. A site's own may know only TLS 1.2.
+    pub(crate) fn etcd_client(&self) -> Result<Arc<ClientConfig>, TlsError> {
+        self.try_etcd_client().map(Arc::new).map_err(|reason| self.unusable(reason))
+    }
+
     /// Admits whoever the cluster's root signed. The caller checks the role.
     pub fn cluster_server(&self) -> Result<Arc<ServerConfig>, TlsError> {
         self.try_server(&self.ca_pem).map(Arc::new).map_err(|reason| self.unusable(reason))
@@ -85,6 +90,17 @@ impl Credentials {
             .with_client_auth_cert(chain, key)?;
         config.alpn_protocols = vec![self.try_knock()?.into()];
         config.resumption = rustls::client::Resumption::disabled();
+        Ok(config)
+    }
+
+    #[allow(deprecated, reason = "as for `provider`")]
+    fn try_etcd_client(&self) -> Result<ClientConfig, Reason> {
+        let (chain, key) = self.identity()?;
+        let mut config = ClientConfig::builder_with_provider(Arc::new(ring::default_provider()))
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots(&self.ca_pem)?)
+            .with_client_auth_cert(chain, key)?;
+        config.alpn_protocols = vec![b"h2".into()];
         Ok(config)
     }
 

@@ -8,6 +8,7 @@ mod authority;
 mod credentials;
 mod gate;
 mod probe;
+mod register;
 mod serial;
 mod vault;
 
@@ -15,6 +16,7 @@ pub use accept::accept;
 pub use authority::Authority;
 pub use credentials::{Credentials, Knock};
 pub use gate::{Gate, Pass};
+pub use register::{Records, Register};
 pub use serial::Serial;
 pub use vault::{JoinToken, Secret, Vault};
 

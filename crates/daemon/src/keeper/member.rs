@@ -12,7 +12,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 use tokio::process::{Child, Command};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 /// etcd wants these to look like a host and a port. It makes them in its working folder.
 const CLIENT_SOCKET: &str = "clients:0";
@@ -23,6 +23,7 @@ const STOPS_WITHIN: Duration = Duration::from_secs(3);
 
 pub struct Member {
     process: Child,
+    pub started: Instant,
     client_port: JoinSet<()>,
     peer_port: JoinSet<()>,
 }
@@ -58,6 +59,7 @@ impl Member {
             client_port: serve(Port::for_clients(credentials, folder.join(CLIENT_SOCKET))?, managed.client_port())?,
             peer_port: serve(Port::for_peers(credentials, folder.join(PEER_SOCKET))?, managed.peer_port())?,
             process: etcd.spawn().context("can't run etcd; install the package etcd-server")?,
+            started: Instant::now(),
         }))
     }
 
@@ -117,6 +119,12 @@ pub fn set_data_aside(managed: &Managed) -> Result<()> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         renamed => renamed.and_then(|()| fs::File::open(&folder)?.sync_all()).context("can't set etcd's data aside"),
     }
+}
+
+/// For the data of a member that never had a vote.
+pub fn discard_data(managed: &Managed) {
+    // What stays is set aside before the next member starts.
+    _ = fs::remove_dir_all(folder(managed).join(DATA));
 }
 
 fn folder(managed: &Managed) -> PathBuf {

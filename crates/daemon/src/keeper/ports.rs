@@ -53,7 +53,7 @@ impl Port {
         if !self.roles.iter().any(|role| role.is_held_by(caller.get_ref().1.peer_certificates())) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the certificate's role doesn't open this port"));
         }
-        let (pass, mut etcd) = (self.gate.admit(&caller)?, UnixStream::connect(&self.etcd_socket).await?);
+        let (pass, mut etcd) = (self.gate.admit(&caller).await?, UnixStream::connect(&self.etcd_socket).await?);
         tokio::spawn(async move {
             let _pass = pass;
             tokio::select! {

@@ -258,7 +258,8 @@ impl Snapshot {
         page.counter("link_dropped_messages", "Dropped because a link was down or full", links.dropped_messages)?;
         page.counter("link_failures", "Links that broke or could not be made", links.failures)?;
         page.counter("etcd_ops", "Operations on disks' heads in etcd", self.status.host.log.etcd_ops)?;
-        page.counter("etcd_failures", "Those of them that got no answer", background.etcd_failures)?;
+        let help = "Operations on heads, and renewals of this host's membership, that etcd has failed";
+        page.counter("etcd_failures", help, background.etcd_failures)?;
         let ops =
             [("read", background.array_reads), ("write", background.array_writes), ("other", background.array_others)];
         page.counters("array_ops", "Requests to the array", "op", ops)?;

@@ -19,6 +19,7 @@ const NOT_COUNTED: &[&str] = &[
     ".blockpool/chute.spare.",
     ".blockpool/spare-room.",
     "/blockpool/counted/",
+    "/blockpool/generation",
     "/blockpool/latest-visit",
     "/blockpool/members/",
     "/blockpool/runs/",

@@ -10,7 +10,7 @@ use super::contacts::Survey;
 use super::list::{DiskRow, DiskState};
 use super::power_off::PowerOffAdvice;
 use anyhow::Result;
-use blockpool_cluster::etcd::{HostEntry, Named};
+use blockpool_cluster::etcd::{Census, HostEntry, Named};
 use blockpool_cluster::links::{ArrayHealth, HostStatus, Reads};
 use blockpool_config::Managed;
 use blockpool_disk::Role;
@@ -151,16 +151,16 @@ impl Operator {
     pub async fn status(&self) -> Result<Status> {
         // `--watch` may outlast a change of etcd's members.
         let managed_urls = self.managed.as_ref().map(Managed::endpoints).transpose()?;
-        let managed_members = managed_urls.as_ref().map(Vec::len);
         self.etcd.set_endpoints(managed_urls.unwrap_or_default());
+        let census = if self.managed.is_some() { Some(self.etcd.census().await?) } else { None };
+        self.etcd.set_endpoints(census.iter().flat_map(Census::endpoints).collect());
         let (replicas, names) = (self.agreed_replicas().await?, self.etcd.names().await?);
         let (looked, silent, unlisted) = tokio::join!(
             self.look_at(self.etcd.disks().await?),
             self.etcd.silent_endpoints(),
             self.unlisted_manifests()
         );
-        let ((disks, survey), etcd) =
-            (looked?, EtcdHealth { is_full: self.etcd.is_full().await?, silent, managed_members });
+        let ((disks, survey), etcd) = (looked?, EtcdHealth { is_full: self.etcd.is_full().await?, silent, census });
         let mut hosts: Vec<HostRow> =
             survey.hosts.values().filter(|entry| !entry.retired).map(|entry| host_row(entry, &survey)).collect();
         hosts.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));

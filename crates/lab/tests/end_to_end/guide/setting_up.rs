@@ -210,6 +210,8 @@ fn init_and_join_refuse_mistakes_and_are_finished_after_a_kill_at_any_step() {
     ] {
         assert_refused(&site, "hv1", &format!("init --address {mistake}"), words);
     }
+    site.sh("hv1", "printf '#!/bin/sh\\necho etcd Version: 3.3.25\\n' >/usr/sbin/etcd; chmod +x /usr/sbin/etcd");
+    assert_refused(&site, "hv1", &init, "etcd 3.3.25 is too old");
 
     let invitation = kill_at_each_step(&site, "hv1", &init);
     assert_refused(&site, "hv1", "init --address 192.0.2.1 --memory 1G", "with another --memory");

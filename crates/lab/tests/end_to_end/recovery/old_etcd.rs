@@ -1,4 +1,4 @@
-//! An etcd that has gone back under its own cluster id may pass unnoticed, and must then cost no data (S7).
+//! An etcd that has gone back under its own cluster id is refused. If the array can't show that, it must cost no data (S7).
 
 use super::restart_ended_daemons;
 use crate::harness::{Cluster, MIB, Run, nbd, tool, wait_until};
@@ -28,6 +28,14 @@ fn put_copy_back(cluster: &Cluster) {
     cluster.restart(ETCD).unwrap();
 }
 
+/// As if the array had been too full to note how far etcd had come.
+fn put_copy_back_unnoticed(cluster: &Cluster) {
+    let folders = std::fs::read_dir(cluster.volumes_dir().join(".blockpool/notices")).unwrap();
+    let mut folders = folders.map(|folder| folder.unwrap().path());
+    std::fs::remove_dir_all(folders.find(|it| it.extension().is_some_and(|it| it == "generations")).unwrap()).unwrap();
+    put_copy_back(cluster);
+}
+
 fn has_identity(cluster: &Cluster) -> bool {
     !cluster.etcdctl().args(["get", "/blockpool/identity"]).succeeds().is_empty()
 }
@@ -39,6 +47,24 @@ fn with_clean_disk(change: impl FnOnce(&mut LabSpec)) -> Cluster {
     cluster.ok("drain");
     cluster.wait_for_state("vm", "clean");
     cluster
+}
+
+#[test]
+fn a_copy_is_refused_until_etcd_is_emptied_and_recovered() {
+    let cluster = with_clean_disk(|spec| spec.backend = Backend::Files);
+    copy_etcd(&cluster);
+    cluster.ok("disk create later --size 1MiB");
+    super::stop_site(&cluster);
+    put_copy_back(&cluster);
+    cluster.start(Node::Host(0)).unwrap();
+    wait_until("the daemon gives up", || !cluster.is_running(Node::Host(0)));
+    for command in ["status", "disk list", "image list", "disk create new --size 1MiB", "disk delete vm", "recover"] {
+        assert!(cluster.fails(command).contains("empty it and run `blockpool recover`"), "{command}");
+    }
+    cluster.lose_etcd();
+    assert!(cluster.ok("recover").contains("disks: 2."));
+    cluster.start_all_hosts().unwrap();
+    cluster.assert_holds(1, "vm", &[1; MIB]);
 }
 
 #[test]
@@ -86,7 +112,7 @@ fn what_a_copy_has_forgotten_is_not_harmed_and_comes_back_with_a_recovery() {
     cluster.ok("disk create plain --size 1MiB");
     ["clone", "plain"].into_iter().for_each(|disk| cluster.write(0, disk, 0, &[2; 4096]));
     super::stop_site(&cluster);
-    put_copy_back(&cluster);
+    put_copy_back_unnoticed(&cluster);
     cluster.start_all_hosts().unwrap();
     for command in ["image delete golden", "disk create plain --size 1MiB", "disk adopt plain"] {
         cluster.fails(command);
@@ -111,7 +137,7 @@ fn a_copy_does_not_get_a_deleted_disk_served() {
     cluster.fails("disk delete vm busy");
     assert!(!cluster.ok("disk list").contains("vm"));
     cluster.kill_all_hosts().unwrap();
-    put_copy_back(&cluster);
+    put_copy_back_unnoticed(&cluster);
     cluster.start_all_hosts().unwrap();
     assert!(!tool("timeout").args(["3", "nbdcopy", &cluster.uri(1, "vm"), "null:"]).start().finish().status.success());
     cluster.ok("disk delete vm");
