@@ -6,7 +6,7 @@
 
 **Cause.** A position needs all headers since its checkpoint, and a drain looked only at the last.
 
-**Fix.** A drain reads them all. If an earlier one is lost, the owner writes a checkpoint from its memory, and the drain waits for that. A durable flush still confirms only its own batch, so a disk that moves with no drain after such damage waits for its files.
+**Fix.** A drain reads them all. If an earlier one is lost, the owner writes a checkpoint from its memory, and the drain waits for that. A durable flush had [the same gap](durable-flush-passes-broken-trail.md).
 
 **Test.** The script [drain-passes-broken-trail](../../crates/lab/tests/known_issues/drain-passes-broken-trail).
 

@@ -1,8 +1,12 @@
 # waiting-writes-hold-up-reads
 
-**Found** by a model, as tester clients. With too few hosts, a guest that has more than 4 MiB of writes waiting gets no answer to any read either, even of cached blocks.
+**Found** by a model, as tester clients. With too few hosts, a guest that had more than 4 MiB of writes waiting got no answer to any read either.
 
-**Cause,** at f518cb3a. A connection's writes may hold `MAX_CONNECTION_BYTES`, which is 4 MiB (crates/daemon/src/clients/budget.rs), however much of the host's budget is free.
-Beyond that, `Transmission::continue_write` pauses the whole connection, so later reads are never taken from the socket.
+**Cause.** A connection's writes could hold only 4 MiB, however much of the host's budget was free. Reads behind the next write were never taken from the socket.
 
-**Open,** and untried. The script of this name shows it.
+**Fix.** A connection whose writes have had no answer for a second may hold 16 MiB, which covers the 16 requests that QEMU keeps open at their usual size.
+That comes out of the host's budget for writes, a 64th of its memory. Once that is used up, reads still wait behind writes, since a socket can't be read out of order.
+
+**Test.** The script of this name.
+
+**Cost.** Such a read waits for up to 2 s. Fewer hung disks can use the budget up, and other guests' large writes then go in pieces. Not measured.

@@ -6,7 +6,7 @@
 use crate::batch::{self, Batch};
 use crate::error::{Error, Result, unless_damaged};
 use crate::file::{File, FileId, Kind};
-use crate::files::Files;
+use crate::files::{Files, side_by_side};
 use crate::io::{Io, Purpose};
 use crate::map::PageCache;
 use crate::position::{Epoch, FIRST_RESCUE_NUMBER, FIRST_SPARE_NUMBER, Position};
@@ -50,6 +50,15 @@ pub fn proof_of(epoch: Epoch) -> FileName {
 pub async fn lacks(io: &impl Io, disk: DiskId, position: Position) -> bool {
     let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover };
     matches!(batch::confirm(files, position, false).await, Err(Error::Damaged(_)))
+}
+
+impl View {
+    /// Whether the folder is seen to lack a segment that this position needs, other than its own. It costs one small read
+    /// for each, and most views have none.
+    pub async fn lacks_earlier_segment(&self, io: &impl Io) -> bool {
+        let ends = self.0.trail.windows(2).filter(|pair| FileId::of(pair[0]) != FileId::of(pair[1]));
+        side_by_side(ends.map(|pair| lacks(io, self.disk(), pair[0]))).await.contains(&true)
+    }
 }
 
 /// All that hold anything. A reopen keeps them if it can't tell which of them the lost state needs (D4).

@@ -35,10 +35,10 @@ impl<'a> Glance<'a> {
         })
     }
 
-    /// Whether a whole rescue file is known to stand in for the head's holders (S9).
+    /// Whether the array is known to stand in for the head's holders: by a whole rescue file (S9), or a lone owner's base (S15).
     pub async fn is_rescued(&self, disk: DiskId, head: &Head) -> bool {
         let io = Storage::of(self.array);
-        matches!(self.ask(blockpool_store::has_rescue(&io, disk, head.epoch)).await, Some(Ok(true)))
+        head.is_alone || matches!(self.ask(blockpool_store::has_rescue(&io, disk, head.epoch)).await, Some(Ok(true)))
     }
 
     /// Whether the folder has files of a later epoch than this head's. None if it can't be listed.

@@ -12,9 +12,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 pub const PIECE_BYTES: u32 = 128 << 10;
 
 const MAX_CONNECTION_BYTES: usize = 4 << 20;
-/// What the writes that wait for a handover may take, at least. Reads queue behind a write that doesn't fit, so this
+/// What a connection's writes may take if they get no answer. Reads queue behind a write that doesn't fit, so this
 /// covers the 16 requests that QEMU keeps open, at a usual 1 MiB each.
-const INCOMING_BYTES: usize = 16 << 20;
+const WAITING_BYTES: usize = 16 << 20;
 /// Beyond this, a budget is overdrawn by no more than a block for each connection.
 const OVERDRAFT_BYTES: usize = 6 << 20;
 
@@ -30,6 +30,20 @@ pub struct Budget {
 #[derive(Debug, Default)]
 pub struct Share {
     bytes: usize,
+    /// Those that it has been full at, since it last gave anything back.
+    full_sweeps: u8,
+}
+
+impl Share {
+    /// Call it every second while the share is full. Returns whether it may now take more.
+    pub fn note_full(&mut self) -> bool {
+        self.full_sweeps = self.full_sweeps.saturating_add(1);
+        self.is_waiting()
+    }
+
+    fn is_waiting(&self) -> bool {
+        self.full_sweeps > 1
+    }
 }
 
 /// Whole blocks are counted, which also bounds the number of requests.
@@ -49,8 +63,8 @@ impl Budget {
     /// For migrations' destinations, whose writes may wait for good and must not crowd out other guests' (A5).
     pub fn for_incoming(limit_bytes: usize) -> Budget {
         Budget {
-            limit_bytes: limit_bytes.max(INCOMING_BYTES),
-            connection_limit_bytes: INCOMING_BYTES,
+            limit_bytes: limit_bytes.max(WAITING_BYTES),
+            connection_limit_bytes: WAITING_BYTES,
             used_bytes: Arc::default(),
         }
     }
@@ -80,7 +94,8 @@ impl Budget {
     pub fn try_take(&mut self, share: &mut Share, bytes: usize) -> bool {
         // Half of the overdraft spares a connection's only request from being cut into pieces.
         let host_limit = self.limit_bytes + if share.bytes == 0 { OVERDRAFT_BYTES / 2 } else { 0 };
-        let fits = |used: usize| share.bytes + bytes <= self.connection_limit_bytes && used + bytes <= host_limit;
+        let own_limit = if share.is_waiting() { WAITING_BYTES } else { self.connection_limit_bytes };
+        let fits = |used: usize| share.bytes + bytes <= own_limit && used + bytes <= host_limit;
         let take = |used| (fits(used) || share.bytes + bytes <= self.piece_bytes() as usize).then_some(used + bytes);
         let granted = self.used_bytes.fetch_update(Relaxed, Relaxed, take).is_ok();
         if granted {
@@ -101,7 +116,7 @@ impl Budget {
     }
 
     pub fn give_back(&mut self, share: &mut Share, bytes: usize) {
-        share.bytes -= bytes;
+        *share = Share { bytes: share.bytes - bytes, full_sweeps: 0 };
         self.used_bytes.fetch_sub(bytes, Relaxed);
     }
 

@@ -193,12 +193,15 @@ impl Clients {
     /// While the connections are short of memory, closes those whose clients sit on theirs. Call it often.
     pub fn close_stalled(&mut self, now: Time) {
         self.closing.close_overdue(now);
-        let Shared { reads, writes, overhead, .. } = &self.shared;
-        let is_short = reads.is_exhausted() || writes.is_exhausted() || overhead.is_excessive();
-        if !is_short || now < self.next_sweep {
+        if now < self.next_sweep {
             return;
         }
         self.next_sweep = now + SWEEP_INTERVAL;
+        self.read_past_waiting_writes();
+        let Shared { reads, writes, overhead, .. } = &self.shared;
+        if !(reads.is_exhausted() || writes.is_exhausted() || overhead.is_excessive()) {
+            return;
+        }
         let mut stalled = Vec::new();
         for (id, connection) in self.connections.iter_mut().filter(|(_, connection)| connection.waits_for_client()) {
             connection.quiet_sweeps += 1;
@@ -208,6 +211,12 @@ impl Clients {
             tracing::warn!(connections = stalled.len(), "closing stalled clients' connections, to free their memory");
             stalled.into_iter().for_each(|id| self.close(id));
         }
+    }
+
+    fn read_past_waiting_writes(&mut self) {
+        let paused = self.connections.iter_mut().filter(|(_, it)| it.pause == transmission::Pause::NeedsRoom);
+        let waiting = Vec::from_iter(paused.filter_map(|(id, it)| it.transmission.note_lack_of_room().then_some(*id)));
+        waiting.into_iter().for_each(|id| self.update(id, |_, _| Ok(())));
     }
 
     /// The connection that must go before these siblings take another.

@@ -171,6 +171,11 @@ impl Transmission {
         }
     }
 
+    /// Call it every second while it needs room. Returns whether its writes may take more, so that reads get past them.
+    pub fn note_lack_of_room(&mut self) -> bool {
+        self.writes.note_full()
+    }
+
     pub fn has_refused_write(&self) -> bool {
         self.has_refused_write
     }

@@ -129,6 +129,12 @@ pub struct Switches {
     pub auto_reset: bool,
 }
 
+impl Switches {
+    pub fn makes_flushes_durable(self) -> bool {
+        self.durable_flush || self.write_through
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Tenure {
     /// The base is all of the disk.

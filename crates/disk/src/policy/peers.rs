@@ -151,8 +151,10 @@ impl Peers {
         flaws
     }
 
-    /// Up to N peers from the fixed set, with the fewest flaws. Among equals it takes those that have twice the room
+    /// N peers from the fixed set, with the fewest flaws. Among equals it takes those that have twice the room
     /// for the log, since other owners may be choosing them too, then those that `hold` it, and then each in turn.
+    ///
+    /// With fewer the disk takes no writes anyway, so it gets none, and its next taker needs no holder (S15).
     pub fn best(&self, now: Time, log_bytes: usize, hold: &[Incarnation]) -> Vec<Incarnation> {
         let mut set = self.watched();
         set.retain(|host| !self.is_failing(*host));
@@ -165,7 +167,7 @@ impl Peers {
                 let holds = hold.contains(&host);
                 (self.flaws(now, &[&chosen[..], &[host]].concat()), is_full && !holds, !holds)
             };
-            let Some(best) = (0..set.len()).min_by_key(|index| rank(set[*index])) else { break };
+            let Some(best) = (0..set.len()).min_by_key(|index| rank(set[*index])) else { return Vec::new() };
             chosen.push(set.remove(best));
         }
         chosen

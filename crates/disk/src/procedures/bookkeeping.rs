@@ -5,6 +5,7 @@ use crate::runtime::io::Backoff;
 use crate::state::disk::{Disk, State};
 use crate::state::marks::Marks;
 use blockpool_store::Epoch;
+use futures::future::join;
 use std::time::Duration;
 
 /// A batch comes 5 s after its first write, and the loss of a write that is 10 s old must be noticed (P30).
@@ -27,7 +28,13 @@ pub(crate) async fn record(disk: Disk, epoch: Epoch) {
             note();
         }
         let (array, id) = (Array::of(&disk), disk.id());
-        let mut recorded = blockpool_store::record(&array, id, counted.position(), replaces).await;
+        // A drain looks for itself (D2).
+        let is_flushed = disk.state().switches().makes_flushes_durable();
+        let (mut recorded, is_broken) =
+            join(blockpool_store::record(&array, id, counted.position(), replaces), async {
+                is_flushed && counted.view.lacks_earlier_segment(&array).await
+            })
+            .await;
         if recorded.is_ok() && replaces.is_none() {
             recorded = blockpool_store::record_epoch(&array, id, epoch).await;
         }
@@ -38,7 +45,13 @@ pub(crate) async fn record(disk: Disk, epoch: Epoch) {
         }
         drop(shown.take());
         (replaces, backoff) = (Some(counted.position()), Backoff::default());
-        note();
+        if is_broken {
+            let broken = counted.view.checkpoint();
+            disk.change(|state| state.owner_of(epoch).map(|it| it.broken_trail = it.broken_trail.max(Some(broken))));
+            disk.until(|state| (marks(state)?.counted().view.checkpoint() != broken).then_some(())).await;
+        } else {
+            note();
+        }
     }
 }
 

@@ -73,7 +73,9 @@ fn as_owner(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Aim)> {
     let keeps_a_peer_from_leaving = present.iter().any(|peer| peers.is_leaving(*peer));
     // S15.
     let needs_new_base = owner.head.is_alone && owner.marks.as_ref().is_some_and(|marks| !marks.all_count());
+    let can_be_alone = present.len() < disk.config.replicas && !owner.head.is_alone && owner.is_logged();
     if has_better_peers
+        || can_be_alone
         || needs_new_base
         || keeps_a_peer_from_leaving
         || needs_count && closes_at.is_none()
@@ -102,12 +104,16 @@ fn when_to_open(disk: &Disk, state: &State) -> Option<Time> {
 }
 
 /// An owner with no writer seals itself if a peer could do the logging that it can't, or if a peer waits to leave and
-/// can't be replaced.
+/// can't be replaced. One with a writer does so only if that waits for the logging. It then takes the disk back.
 pub(crate) fn next_resignation(disk: &Disk, state: &State) -> Option<Head> {
-    let (head, peers) = (&state.serving().filter(|_| !state.has_writer())?.head, disk.peers.borrow());
+    let (owner, peers) = (state.serving()?, disk.peers.borrow());
+    let head = &owner.head;
+    let is_durable = owner.log.is_empty() && owner.marks.iter().all(|it| it.recorded() == it.newest().position());
+    let guest_waits = head.switches.makes_flushes_durable() && state.waiters > 0 && !is_durable;
     let has_heir = disk.path.get() == Path::Lost && head.peers().iter().any(|peer| !peers.is_failing(*peer));
     let keeps_a_peer = state.troubles.look.is_some() && head.peers().iter().any(|peer| peers.is_leaving(*peer));
-    (has_heir || keeps_a_peer).then(|| head.clone())
+    let resigns = if state.has_writer() { has_heir && guest_waits } else { has_heir || keeps_a_peer };
+    resigns.then(|| head.clone())
 }
 
 /// It can be neither closed nor taken over, and no guest can write to it here. So a seal stops nobody.

@@ -118,7 +118,7 @@ pub(crate) fn handle(disk: &Disk, id: RequestId, request: Request) -> Option<Ima
             return None;
         }
         Request::Flush => {
-            answer(disk, state, id, Query::Flush, |switches| switches.durable_flush || switches.write_through);
+            answer(disk, state, id, Query::Flush, Switches::makes_flushes_durable);
             return None;
         }
         _ if matches!(access, Access::Token(_, Standing::Revoked)) => {

@@ -43,10 +43,6 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
     if disturbs_guest(disk, &head, &plan, aim) {
         probe::run(disk).await?;
     }
-    // Only the description says whether it has a home volume.
-    if head.tenure == Tenure::Closed && home::is_written_through_here(disk, plan.switches, &plan.attachments) {
-        array::open(disk, head.base).await.ok();
-    }
     if !matches!(aim, Aim::Tidy { .. }) {
         disk.change(|state| state.tidier = None);
     }
@@ -67,6 +63,10 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
         };
         if planted!(CloseWithLog) && log.source != Some(disk.io.me) {
             log.pieces.clear();
+        }
+        // Only the description says whether it has a home volume.
+        if disk.state().last_view.is_none() && home::is_written_through_here(disk, plan.switches, &plan.attachments) {
+            array::open(disk, log.mark).await.ok();
         }
         let next = successor(disk, &head, aim, &plan, &log)?;
         if disk.state().head().is_some_and(|known| known.supersedes(next.epoch)) {
@@ -243,6 +243,7 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
     if planted!(ReopenKeepsTokens) && matches!(aim, Aim::Reopen(_)) {
         content_since = head.content_since;
     }
+    let has_no_peer = disk.config.replicas > 0 && matches!(&tenure, Tenure::Open { peers, .. } if peers.is_empty());
     let is_at_work = matches!(tenure, Tenure::Open { .. }) || matches!(aim, Aim::Tidy { is_done: false, .. });
     Ok(Head {
         epoch: Epoch { number, nonce: disk.io.random() },
@@ -255,7 +256,7 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
         needs_upkeep: plan.needs_upkeep && tenure == Tenure::Closed,
         // Only a reopen makes a log that no holder has had.
         undoes_strays: !log.pieces.is_empty() && (head.undoes_strays || log.source.is_none()),
-        is_alone: disk.config.replicas > 0 && matches!(&tenure, Tenure::Open { peers, .. } if peers.is_empty()),
+        is_alone: has_no_peer && (log.pieces.is_empty() || planted!(TakeOverAlone)),
         switches: plan.switches,
         tenure,
         format: HeadFormat::Second,
@@ -263,13 +264,14 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
 }
 
 /// The old holders drop their logs once the head has changed. So writes go to all N peers, or else to the array.
+/// A log that a reopen has made needs neither, since another reopen would make it again.
 fn choose_peers(disk: &Disk, head: &Head, log: &Inheritance) -> Result<Vec<Incarnation>, Trouble> {
     let (bytes, holders) = (log.pieces.iter().map(Piece::bytes).sum(), head.holders().collect::<Vec<_>>());
     let peers = disk.peers.borrow_mut().choose(disk.io.now(), bytes, &holders);
     if planted!(TakeOverAlone) {
         return Ok(peers);
     }
-    match log.pieces.is_empty() || peers.len() == disk.config.replicas {
+    match log.pieces.is_empty() || log.source.is_none() || peers.len() == disk.config.replicas {
         _ if disk.is_leaving() => Err(Trouble::Leaving),
         true => Ok(peers),
         false => Err(ask_for_rescue(disk, head.epoch, log.source)),

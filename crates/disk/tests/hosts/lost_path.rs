@@ -5,6 +5,7 @@ use crate::guests::Client;
 use crate::rig::Rig;
 use blockpool_block::AttachmentChange::{Attach, Detach, HandoverFrom};
 use blockpool_block::{DiskId, Token};
+use blockpool_disk::{Command, Reply, Request, Switches};
 use std::time::Duration;
 
 struct Scene {
@@ -68,6 +69,19 @@ fn a_vm_can_be_migrated_away() {
         rig.write(destination, 3, 1);
         rig.run(10);
         assert!(rig.outlives_power_cut_and_reopen(disk, 4));
+    });
+}
+
+#[test]
+fn a_durable_flush_is_answered_once_a_peer_has_logged_its_writes() {
+    with_lost_owner(|Scene { mut rig, disk, guest, .. }| {
+        let (switches, seen) = (Switches { durable_flush: true, ..Switches::default() }, rig.head(disk).epoch.number);
+        rig.command(0, disk, Command::Switch { switches, seen }).unwrap();
+        for addr in 2..5 {
+            rig.write(guest, addr, 1);
+            assert!(matches!(rig.ask(guest, Request::Flush), Reply::Written));
+            assert!(rig.outlives_power_cut_and_reopen(disk, addr + 1));
+        }
     });
 }
 

@@ -10,9 +10,9 @@ scripts! {
     odd_resize_stops_luns_write_back, [LoopDevices], Fixed;
     backup_hangs_while_etcd_is_down, [], Open("with etcd down, the backup's read gives");
     lost_last_segment_blocks_reopen, [], Fixed;
-    lost_path_pins_durable_flush_vm, [Qemu, Fuse], Open("the migration has not ended after a minute");
+    lost_path_pins_durable_flush_vm, [Qemu, Fuse], Fixed;
     overtaken_recover_never_ends, [], Fixed;
-    lone_host_cannot_reopen_plain_disk, [], Open("the reopen fails");
+    lone_host_cannot_reopen_plain_disk, [], Fixed;
     lost_index_hangs_all_clones, [], Open("a clone's first read, after 60 s");
     restored_array_lacks_session_to_fence, [], Open("the disk can't be reopened although its");
     idle_vm_never_frees_trimmed_space, [], Fixed;

@@ -4,6 +4,7 @@ use super::*;
 
 scripts! {
     drain_passes_broken_trail, [], Fixed;
+    durable_flush_passes_broken_trail, [], Fixed;
     full_destination_empties_incremental, [Root], Fixed;
     #[ignore = "needs the programs of 0.2.0"]
     second_upgrade_keeps_first_ones_folder, [], Fixed;

@@ -7,7 +7,7 @@ scripts! {
     moved_stuck_disk_stops_neighbours, [Fuse], Fixed;
     #[ignore = "judges times, and crates/disk has it in virtual time"]
     slow_link_drowns_in_resends, [Namespaces], Fixed;
-    waiting_writes_hold_up_reads, [], Open("MiB of waiting writes, a read has had no");
+    waiting_writes_hold_up_reads, [], Fixed;
     #[ignore = "judges times, and crates/disk has it in virtual time"]
     dead_peer_jams_owners_link, [Namespaces], Fixed;
 }

@@ -13,5 +13,8 @@ scripts! {
     durable_flush_waits_for_fence, [], Fixed;
     export_waits_for_fence, [], Fixed;
     cut_off_owner_drops_its_peer, [Namespaces], Fixed;
+    dead_lone_owner_advises_reopen, [], Fixed;
+    short_pair_needs_reopen, [], Fixed;
+    moved_write_through_disk_waits_for_etcd, [], Fixed;
     reopen_waits_for_fence, [], Open("the reopen fails");
 }
