@@ -4,7 +4,7 @@ use super::adopt::Companions;
 use super::disk_names::Heir;
 use super::folders::{compare_home, open_closed};
 use super::limits::{check_name, check_size};
-use super::unpack::{can_unpack, unpack};
+use super::unpack::{can_unpack, ensure_no_cut_vhd, unpack};
 use super::upgrade::ensure_old_daemons_have_ended;
 use super::volumes::{Stamp, open_afresh};
 use super::{Content, Indexing, NameReuse, Operator, image_names};
@@ -51,6 +51,9 @@ impl Operator {
         }
         self.ensure_is_whole(&file).await?;
         let source = self.drained_disk_in(&file, size_bytes).await?;
+        if !is_packed && content == Content::RawOnly && source.is_none() {
+            ensure_no_cut_vhd(path).with_context(|| format!("can't import {shown}"))?;
+        }
         let command = import_command(path, content)?;
         let (claims, claim) = (self.claims(), Claim::to_make(command));
         claims.make_way_for_volume(name, &claim).await?;

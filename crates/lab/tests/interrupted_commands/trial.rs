@@ -429,6 +429,7 @@ impl<'a> Bench<'a> {
         for image in names(|kind| matches!(kind, Kind::Image { .. })) {
             // Only etcd knew that a folder without a manifest was a command's, so only the operator may remove it (R26).
             while self.way == Way::KilledWithEtcd
+                && self.case.before == Kind::Nothing
                 && let Some(folder) = std::fs::read_dir(self.site.volume("_blockpool-disks"))?
                     .flatten()
                     .find(|it| it.file_name().len() == 16 && it.path().join("head").exists())

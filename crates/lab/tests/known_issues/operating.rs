@@ -66,4 +66,8 @@ scripts! {
     lun_trim_stalls_writes, [LoopDevices], Fixed;
     blind_reopen_drops_posted_mark, [Fuse], Fixed;
     late_reopen_drops_paused_log, [], Fixed;
+    recover_takes_running_hosts_for_forgotten, [], Fixed;
+    recover_runs_out_of_open_files, [], Fixed;
+    disk_of_many_files_cannot_be_restored, [], Fixed;
+    cut_fixed_vhd_is_imported_as_raw, [], Fixed;
 }

@@ -7,6 +7,7 @@ use super::names::{Medium, Place};
 use crate::MOST_FOLDER_BYTES;
 use blockpool_block::{BLOCK_BYTES, FileName, Folder, Payload};
 use bytes::Bytes;
+use rustix::process::{Resource, getrlimit};
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -39,7 +40,11 @@ pub(super) struct FolderFile<'a> {
 
 impl Contents {
     pub fn new() -> Contents {
-        Contents { open: KeptOpen::start(MOST_OPEN_FILES), unflushed: Mutex::default() }
+        // A shell's usual limit is 1,024, and a restore has two arrays open, besides its connections.
+        let most = getrlimit(Resource::Nofile)
+            .current
+            .map_or(MOST_OPEN_FILES, |limit| MOST_OPEN_FILES.min(limit as usize / 4));
+        Contents { open: KeptOpen::start(most), unflushed: Mutex::default() }
     }
 
     pub fn file<'a>(&'a self, folder: Folder, name: &FileName, place: Place<'a>) -> FolderFile<'a> {

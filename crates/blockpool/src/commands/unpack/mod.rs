@@ -79,8 +79,17 @@ pub(super) fn unpack(source: File, path: &Path, size_bytes: Option<u64>, content
             let raw = temporary_file()?;
             convert::to_raw(format, suffix == convert::suffix_of(format), &copy, &raw, bars).map(|()| raw)
         }
-        _ => Ok(copy),
+        _ => ensure_no_cut_vhd(path).map(|()| copy),
     }
+}
+
+/// For a file that looks raw. Only its last sector tells a fixed VHD from a raw disk.
+pub(super) fn ensure_no_cut_vhd(path: &Path) -> Result<()> {
+    ensure!(
+        inner_suffix(path) != "vhd",
+        "its name says VHD, but it lacks a VHD's end, so it is cut short; get it again, or if it is a raw disk, add --as-is"
+    );
+    Ok(())
 }
 
 /// The last one that is no compressor's, in lower case.

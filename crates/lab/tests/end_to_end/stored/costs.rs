@@ -30,7 +30,7 @@ fn a_stream_is_written_once(backend: Backend) {
         let [ops, reads] = [0, 2].map(|index| (after[index] - before[index]) / (STREAM_BYTES / OP_BYTES) as f64);
         let bytes = (after[1] - before[1]) / STREAM_BYTES as f64;
         let cost = format!("{disk} took {ops:.3} times the ops and {bytes:.3} times the bytes of writing in place");
-        assert!(ops - reads <= 1.1 && bytes <= 1.1, "{cost}, and {reads:.3} of those ops were reads");
+        assert!(ops - reads <= 1.1 && reads <= 0.2 && bytes <= 1.1, "{cost}, and {reads:.3} of those ops were reads");
         cluster.assert_holds(1, disk, &content);
         most_reads = reads.max(most_reads);
     }

@@ -281,9 +281,7 @@ fn reopen_and_judge(cluster: &Cluster, disk: &Disk, undo: impl FnOnce()) {
         }
     } else if !first.status.success() {
         undo();
-        // A host reports its last trouble until it has looked again.
-        let reopen = || cluster.command(&["disk", "reopen", name, "--accept-data-loss"]).start().finish();
-        wait_until("the disk is reopened", || reopen().status.success());
+        cluster.ok(&format!("disk reopen {name} --accept-data-loss"));
     }
     let read = read_each_block(&mut cluster.connect(1, name), DISK_BYTES);
     assert!(states.iter().any(|state| fits(&read, state)), "{name} is in a state that was not announced");
