@@ -5,6 +5,7 @@
 **Cause.** Only the daemon could say that a VM lives, and a start must go ahead on silence.
 
 **Fix.** The VM's watcher greets the daemon once a second. While that fails and the VM's process lives, it keeps a leased key in etcd. A start that meets silence waits 3 s for such a key, and refuses if it sees that renewed.
+A first version took the process from the daemon's notes, and failed where libvirt has a PID namespace of its own. It now goes by libvirt's PID file.
 
 Three other ways were weighed, and not built. A refused connection doesn't show that the VMs live. A snapshot before the reset would keep what auto-reset must discard, and the VM would still lose its disk.
 Rewriting a key each second would fill etcd during an upgrade, when 4,000 VMs have no daemon.

@@ -59,8 +59,9 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
     let newcomer = Newcomer { site, operator: &operator, vm, note_undo: &note_undo };
     // A revert ends the VM, and starts it from the snapshot's XML, which has the stamp of that time.
     let has_live_xml = domain.stamp.serial.map(|serial| files.is_defined_with(serial)).transpose()? == Some(false);
+    let is_snapshots = domain.stamp.serial.map(|serial| files.has_snapshot_with(serial)).transpose()? == Some(true);
     let attach = async |(wanted, (mode, head)): (&Wanted, (AttachMode, Head))| match announcement {
-        None if has_live_xml && head.attachments.last_writer == Some(vm.ended_for_snapshot()) => {
+        None if has_live_xml && (is_snapshots || head.attachments.last_writer == Some(vm.ended_for_snapshot())) => {
             newcomer.attach(wanted, Token(rand::random()), mode, &head).await
         }
         None => newcomer.attach_afresh(wanted).await,
@@ -74,7 +75,7 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
     let is_incoming = announcement.is_some_and(|it| it.way == Way::Migration);
     let prepared = attached.and_then(|()| watch::start(site, vm, files.root(), is_incoming));
     if prepared.is_err()
-        && let Err(error) = departure::release(site, domain, "failed").await
+        && let Err(error) = departure::release(site, domain, files, "failed").await
     {
         log(&format!("{error:#}"));
     }

@@ -1,7 +1,9 @@
 //! A VM has ended on this host: what becomes of each of its tokens.
 
 use super::domain::{Domain, Layer, Uuid};
+use super::files::Files;
 use super::notes::Stage;
+use super::save_file::stamp_for_unstamped;
 use super::stamp::{Stamp, Way};
 use crate::commands::Parting;
 use crate::manager::ending::end_each;
@@ -16,19 +18,22 @@ use tokio::time::timeout;
 /// A save must end while etcd is down.
 const ASK_ETCD_FOR: Duration = Duration::from_secs(5);
 
-pub async fn release(site: &Site, domain: &Domain, reason: &str) -> Result<()> {
-    let is_save = matches!(reason, "saved" | "-") && !domain.stamp.tokens.is_empty();
+pub async fn release(site: &Site, domain: &Domain, files: &Files, reason: &str) -> Result<()> {
+    let is_late = site.ledger.settle_stamps(&domain.uuid, domain.stamp.serial).unwrap_or(false);
+    // It lacks this run's tokens, but no earlier save has it.
+    let unique = stamp_for_unstamped(domain, &files.managed_save).or(is_late.then(|| domain.stamp.clone()));
+    let is_save = matches!(reason, "saved" | "-") && (unique.is_some() || !domain.stamp.tokens.is_empty());
     let may_have_copy =
         domain.stamp.serial.is_some_and(|serial| site.ledger.may_have_copy(&domain.uuid, serial).unwrap_or(true));
     let shared = if is_save && !may_have_copy { version_of_shared(site, domain).await } else { None };
-    let is_late = site.ledger.settle_stamps(&domain.uuid, domain.stamp.serial).unwrap_or(false);
     let has_never_run = |stage| match stage {
         Stage::Restoring => true,
         Stage::Booting => reason == "failed",
         // The watcher removes the announcement as soon as the restore has ended.
         Stage::Resumed => reason == "failed" && domain.announcement.is_some(),
     };
-    end_run(site, &domain.uuid, has_never_run, |held| step_for(site, domain, held, reason, shared, is_late)).await
+    end_run(site, &domain.uuid, has_never_run, |held| step_for(site, domain, held, reason, shared, unique.as_ref()))
+        .await
 }
 
 /// It becomes part of the saved memory's name, so that a restore notices a change of a disk that the VM only reads.
@@ -78,16 +83,15 @@ fn step_for(
     held @ Held { disk, token }: &Held,
     reason: &str,
     shared: Option<u64>,
-    is_late: bool,
+    unique: Option<&Stamp>,
 ) -> Step {
     let source = site.named_sources(domain).find(|source| source.disk == *disk);
     let is_overlaid = source.is_some_and(|source| source.layer == Layer::Backing);
     let is_written = source.is_some_and(|source| source.layer.is_written());
     let marks = MarkChange { overlaid: (is_overlaid || is_written).then_some(is_overlaid), ..MarkChange::NONE };
     let ended = Parting { marks, ..Parting::default() };
-    // Any other stamp with an earlier run's token may be that of an earlier save too.
-    let stamped = domain.stamp.token(disk).filter(|stamped| source.is_some() && (stamped == token || is_late));
-    let memory = stamped.zip(domain.stamp.memory(disk));
+    let stamp = unique.or(Some(&domain.stamp).filter(|stamp| stamp.token(disk) == Some(*token)));
+    let memory = source.and(stamp).and_then(|stamp| stamp.token(disk).zip(stamp.memory(disk)));
     let memory = memory.map(|(stamped, memory)| shared.map_or(stamped, |shared| Token(memory.0 ^ shared)));
     let is_being_copied_to =
         domain.announcement.as_ref().is_some_and(|it| it.way == Way::Migration && it.from.token(disk).is_none());

@@ -1,5 +1,6 @@
 //! What the hook learns from libvirt's own files, since it can't ask libvirt.
 
+use super::stamp::NAMESPACE;
 use crate::manager::ledger::unless_missing;
 use anyhow::Result;
 use std::fs;
@@ -12,6 +13,8 @@ pub struct Files {
     definition: PathBuf,
     status: PathBuf,
     pid: PathBuf,
+    snapshots: PathBuf,
+    pub managed_save: PathBuf,
 }
 
 impl Files {
@@ -21,6 +24,8 @@ impl Files {
             root: root.into(),
             status: root.join(format!("run/libvirt/qemu/{name}.xml")),
             pid: root.join(format!("run/libvirt/qemu/{name}.pid")),
+            snapshots: root.join(format!("var/lib/libvirt/qemu/snapshot/{name}")),
+            managed_save: root.join(format!("var/lib/libvirt/qemu/save/{name}.save")),
         }
     }
 
@@ -38,11 +43,40 @@ impl Files {
         Ok(text_of(&self.definition)?.contains(&serial.to_string()))
     }
 
+    pub fn is_defined_with_stamp(&self) -> Result<bool> {
+        Ok(text_of(&self.definition)?.contains(NAMESPACE))
+    }
+
+    /// Whether one of the snapshots to which libvirt can revert the VM has the stamp with this serial number.
+    pub fn has_snapshot_with(&self, serial: u64) -> Result<bool> {
+        for entry in unless_missing(&self.snapshots, fs::read_dir(&self.snapshots))?.into_iter().flatten() {
+            if text_of(&entry?.path())?.contains(&serial.to_string()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Whether its QEMU was started to load memory that was kept apart from the disks.
     pub fn loads_memory(&self) -> Result<bool> {
-        let Ok(pid) = text_of(&self.pid)?.trim().parse::<u32>() else { return Ok(false) };
-        Ok(text_of(Path::new(&format!("/proc/{pid}/cmdline")))?.split('\0').any(|word| word == "-incoming"))
+        let Ok(pid) = text_of(&self.pid)?.trim().parse() else { return Ok(false) };
+        has_argument(pid, "-incoming")
     }
+}
+
+/// The VM's living process.
+pub fn qemu_of(root: &Path, uuid: &str) -> Option<i32> {
+    let paths = fs::read_dir(root.join("run/libvirt/qemu")).ok()?.flatten().map(|entry| entry.path());
+    let files = paths.filter(|path| path.extension().is_some_and(|ending| ending == "pid"));
+    files.filter_map(|path| text_of(&path).ok()?.trim().parse().ok()).find(|pid| is_qemu_of(*pid, uuid))
+}
+
+pub fn is_qemu_of(pid: i32, uuid: &str) -> bool {
+    has_argument(pid, uuid).unwrap_or(false)
+}
+
+fn has_argument(pid: i32, argument: &str) -> Result<bool> {
+    Ok(text_of(Path::new(&format!("/proc/{pid}/cmdline")))?.split('\0').any(|word| word == argument))
 }
 
 fn text_of(path: &Path) -> Result<String> {

@@ -49,7 +49,7 @@ async fn answer(config: &Path, files: &Files, call: Call<'_>, xml: &str) -> Resu
     let mut domain = Domain::parse(xml)?;
     let may_be_ours = domain.sources.iter().any(|source| source.access != Access::Plain);
     if may_be_ours && call == Call::Restore {
-        domain.stamp = save_file::stamp_of(&domain);
+        domain.stamp = save_file::stamp_of(&domain, &files.managed_save);
     }
     let site = match Site::load(config, Manager::Libvirt) {
         Ok(site) => site,
@@ -70,7 +70,7 @@ async fn answer(config: &Path, files: &Files, call: Call<'_>, xml: &str) -> Resu
     let announce = |way| announcing::announce(&domain, way, site.named_sources(&domain).map(|source| &source.disk));
     match call {
         // It may have had a disk that was unplugged.
-        Call::Release { reason } => match departure::release(&site, &domain, reason).await {
+        Call::Release { reason } => match departure::release(&site, &domain, files, reason).await {
             Err(error) if !is_other_vm => return Err(error),
             _ => {}
         },

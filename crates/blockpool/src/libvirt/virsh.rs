@@ -71,6 +71,10 @@ pub fn set_stamp(vm: &Uuid, xml: &str) -> Result<(), VirshError> {
     run(&["metadata", "--live", "--domain", &vm, "--uri", NAMESPACE, "--key", "blockpool", "--set", xml], "").map(drop)
 }
 
+pub fn remove_stamp_from_definition(vm: &Uuid) -> Result<(), VirshError> {
+    run(&["metadata", "--config", "--domain", vm, "--uri", NAMESPACE, "--remove"], "").map(drop)
+}
+
 /// With `is_persistent` the VM's definition gets the device too.
 pub fn attach_device(vm: &Uuid, xml: &str, is_persistent: bool) -> Result<(), VirshError> {
     let scope = if is_persistent { "--persistent" } else { "--live" };
@@ -135,6 +139,7 @@ impl Events {
                 Some("lifecycle") if line.rsplit(':').next().is_some_and(|it| it.starts_with(" Resumed")) => {
                     return Ok(Event::Resumed);
                 }
+                Some("lifecycle") if line.contains("': Defined ") => return Ok(Event::XmlMayHaveChanged),
                 Some("job-completed") => return Ok(Event::MemoryMayBeCopied),
                 Some("metadata-change" | "device-added" | "device-removed" | "block-job-2") => {
                     return Ok(Event::XmlMayHaveChanged);

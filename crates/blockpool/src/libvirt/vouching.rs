@@ -2,10 +2,11 @@
 //! otherwise take the host for dead, and take and reset the VM's disks.
 
 use super::domain::Uuid;
+use super::files::{is_qemu_of, qemu_of};
 use crate::manager::site::Site;
 use anyhow::Result;
-use blockpool_block::Token;
 use blockpool_cluster::etcd::Voucher;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
@@ -16,49 +17,37 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const GREETS_WITHIN: Duration = Duration::from_millis(500);
 
 /// It has a thread of its own, since the watcher's calls to libvirt may wait for minutes.
-pub fn start(site: Site, vm: Uuid) -> Result<()> {
+pub fn start(site: Site, vm: Uuid, root: PathBuf) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let work = async move || {
         loop {
             sleep(LOOK_EVERY).await;
             // No VM starts while etcd is down.
-            _ = vouch_while_needed(&site, &vm).await;
+            _ = vouch_while_needed(&site, &vm, &root).await;
         }
     };
     std::thread::Builder::new().name("vouching".into()).spawn(move || runtime.block_on(work()))?;
     Ok(())
 }
 
-async fn vouch_while_needed(site: &Site, vm: &Uuid) -> Result<()> {
-    let holders = unspoken_for(site, vm).await?;
-    if holders.is_empty() {
+async fn vouch_while_needed(site: &Site, vm: &Uuid, root: &Path) -> Result<()> {
+    if daemon_greets(site).await {
         return Ok(());
     }
-    let etcd = site.etcd().await?;
-    let voucher = etcd.vouch(&holders).await?;
+    let Some(pid) = qemu_of(root, vm) else { return Ok(()) };
+    let (tokens, etcd) = (site.ledger.tokens(vm)?, site.etcd().await?);
+    let voucher = etcd.vouch(&Vec::from_iter(tokens.values().map(|token| (*token, pid)))).await?;
     loop {
         sleep(Voucher::RENEW_EVERY).await;
+        let is_true = is_qemu_of(pid, vm) && site.ledger.tokens(vm)? == tokens;
         // A start that has just missed the daemon waits for one more renewal.
-        if living_holders(site, vm)? != holders || !etcd.renew(&voucher).await? || daemon_greets(site).await {
+        if !is_true || !etcd.renew(&voucher).await? || daemon_greets(site).await {
             return Ok(());
         }
     }
 }
 
-async fn unspoken_for(site: &Site, vm: &Uuid) -> Result<Vec<(Token, i32)>> {
-    if daemon_greets(site).await { Ok(Vec::new()) } else { living_holders(site, vm) }
-}
-
 async fn daemon_greets(site: &Site) -> bool {
     let greeting = async { UnixStream::connect(&site.socket).await?.read_u8().await };
     matches!(timeout(GREETS_WITHIN, greeting).await, Ok(Ok(_)))
-}
-
-fn living_holders(site: &Site, vm: &Uuid) -> Result<Vec<(Token, i32)>> {
-    let mut holders = Vec::new();
-    for held in site.ledger.held(vm)? {
-        let pid = blockpool_daemon::holders_here(&site.socket, held.token)?.into_iter().min();
-        holders.extend(pid.map(|pid| (held.token, pid)));
-    }
-    Ok(holders)
 }

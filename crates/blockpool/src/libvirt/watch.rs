@@ -57,7 +57,7 @@ fn live_domain(vm: &Uuid) -> Result<Domain> {
 pub async fn watch(config: &Path, vm: &Uuid, root: &Path, number: u64, may_be_incoming: bool) -> Result<()> {
     let site = Site::load(config, Manager::Libvirt)?;
     let _lock = site.ledger.begin_watching(number)?;
-    super::vouching::start(Site::load(config, Manager::Libvirt)?, vm.clone())?;
+    super::vouching::start(Site::load(config, Manager::Libvirt)?, vm.clone(), root.into())?;
     let mut watcher = Watcher {
         site: &site,
         vm,
@@ -163,6 +163,12 @@ impl Watcher<'_> {
                 followed = change;
                 if self.follow_xml().await?.tokens != site.ledger.tokens(vm)? && self.is_wanted()? {
                     serial = restamp(site, vm, self.number)?;
+                }
+                // A revert is told from a boot by a stamp that the definition lacks.
+                if files.is_defined_with_stamp()?
+                    && let Err(error) = virsh::remove_stamp_from_definition(vm)
+                {
+                    log(&format!("can't remove blockpool's element from the definition of VM {vm}: {error}"));
                 }
             }
             let event = timeout(RETRY_PAUSE, events.next()).await.ok();

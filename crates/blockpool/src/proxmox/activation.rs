@@ -11,7 +11,7 @@ use crate::manager::ending::{end, resume_retries};
 use crate::manager::ledger::{Held, Step};
 use crate::manager::site::Site;
 use anyhow::{Context, Result, bail, ensure};
-use blockpool_block::Token;
+use blockpool_block::{Attachment, Token};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -36,8 +36,12 @@ pub async fn activate(site: &Site, node: &Node, volume: &Volume, purpose: Purpos
     let (earlier, attachments) = (site.ledger.held(disk)?, operator.attachments_of(disk).await?);
     // Proxmox rewrites a cloud-init volume under the running VM, which only reads it.
     let mut multi_conn = volume.name.is_cloud_init();
+    let own =
+        |slot: Option<Attachment>| slot.map(|it| it.token).filter(|token| earlier.iter().any(|it| it.token == *token));
+    let is_active = own(attachments.current).is_some()
+        || own(attachments.incoming).map_or(Ok(false), |token| may_yet_arrive(site, node, volume, token))?;
     let (mode, source) = match purpose {
-        Purpose::Use if attachments.iter().any(|it| earlier.iter().any(|held| held.token == it.token)) => return Ok(()),
+        Purpose::Use if is_active => return Ok(()),
         Purpose::Use => {
             // An attach takes the disk from a host that is silent, which only a VM's start may do.
             ensure!(
@@ -85,6 +89,13 @@ pub async fn activate(site: &Site, node: &Node, volume: &Volume, purpose: Purpos
     }
     end(site, disk, earlier, Step::Detach).await?;
     source.map_or(Ok(()), |source| watch::start(site, node, volume, source, token))
+}
+
+/// Nobody deactivates a migration's target if the source dies. HA may then bring the VM here, stopped.
+fn may_yet_arrive(site: &Site, node: &Node, volume: &Volume, incoming: Token) -> Result<bool> {
+    Ok(node.users_of(volume)?.is_empty()
+        || !node.running_users_of(volume)?.is_empty()
+        || !blockpool_daemon::holders_here(&site.socket, incoming)?.is_empty())
 }
 
 /// It decides without the cluster, so that the step is owed even if that is down.

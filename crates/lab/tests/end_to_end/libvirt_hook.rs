@@ -26,6 +26,7 @@ const VIRSH: &str = r#"#!/bin/sh
 cd "$(dirname "$0")" || exit
 for last; do :; done
 [ ! -e down ] || exit
+[ "$last" != --remove ] || exec rm etc/libvirt/qemu/vm.xml
 case $3 in
     --version) cat version ;;
     domuuid) cat uuid ;;

@@ -113,4 +113,10 @@ scripts! {
     late_stamp_spoils_next_save, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     restore_misses_replaced_snapshot, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    revert_resets_saved_desktop, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    revert_resets_redefined_desktop, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    save_right_after_start_is_refused, [Namespaces, Qemu], Fixed;
 }

@@ -9,4 +9,5 @@ scripts! {
     reader_reaches_next_proxmox_snapshot, [Qemu], Fixed;
     reader_reaches_next_template, [Qemu], Fixed;
     task_takes_volume_during_restart, [Qemu], Fixed;
+    start_on_former_target_hangs, [Qemu], Fixed;
 }

@@ -168,15 +168,16 @@ fn a_running_vm_keeps_its_disks_while_its_daemon_is_down() {
     let cluster = cluster_of_clones();
     let [first, second] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS[..1]));
     first.start();
-    let mut guest = first.connect(DISKS[0]);
-    guest.write(MIB / 2, &[1; 4096]);
+    first.assert_writes(1);
+    let mut qemu =
+        Command::new("sh").args(["-c", "read -r line", UUID]).stdin(std::process::Stdio::piped()).spawn().unwrap();
+    first.put("run/libvirt/qemu/vm.pid", &qemu.id().to_string());
     cluster.kill(Node::Host(0)).unwrap();
     let vouchers = || cluster.etcdctl().args(["get", "--prefix", "/blockpool/vouched/"]).succeeds();
     wait_until("its watcher vouches for it", || !vouchers().is_empty());
     assert_refused(second.launch(None, ""), "in use on host-0");
     assert_eq!(bytes_of_disks(&cluster)[0], 1);
-    // Its host dies.
-    drop(first);
+    qemu.wait().unwrap();
     second.start();
     assert_eq!(bytes_of_disks(&cluster)[0], 100);
 }
@@ -193,4 +194,27 @@ fn a_disk_whose_overlay_was_committed_can_be_reset() {
     libvirt.release_with(&committed, "shutdown");
     wait_until("the disk is detached", || is_detached(&cluster));
     cluster.ok(&format!("disk reset {}", DISKS[0]));
+}
+
+#[test]
+fn a_revert_of_a_saved_vm_keeps_the_disk_and_a_boot_from_other_live_xml_does_not() {
+    let cluster = cluster_of_clones();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS);
+    libvirt.start();
+    libvirt.assert_writes(1);
+    let snapshot = libvirt.save();
+    libvirt.put(&format!("var/lib/libvirt/qemu/snapshot/{VM}/before.xml"), &snapshot);
+    libvirt.launch(None, &snapshot).unwrap();
+    assert_eq!(bytes_of_disks(&cluster), [1, 1]);
+    libvirt.launch(None, &libvirt.save()).unwrap();
+    assert_eq!(bytes_of_disks(&cluster), [100, 1]);
+}
+
+#[test]
+fn a_definition_that_is_made_from_live_xml_loses_its_stamp() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.put("etc/libvirt/qemu/vm.xml", &libvirt.start());
+    libvirt.tell("lifecycle", "Defined Updated");
+    wait_until("the stamp is removed", || !libvirt.folder.join("etc/libvirt/qemu/vm.xml").exists());
 }

@@ -380,3 +380,21 @@ fn a_restore_notices_that_a_snapshot_which_the_vm_reads_was_replaced() {
     cluster.ok("disk snapshot apps stable");
     assert_refused(libvirt.launch(Some("restore"), &saved), &format!("or apps/stable {CHANGED}"));
 }
+
+#[test]
+fn a_managed_save_from_before_the_first_stamp_is_restored_and_no_other_unstamped_file_is() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS);
+    let (managed, xml) = (format!("var/lib/libvirt/qemu/save/{VM}.save"), libvirt.xml(""));
+    libvirt.start();
+    ["other", &managed].iter().for_each(|file| libvirt.put(file, &format!("{:\0<92}{xml}\0", "LibvirtQemudSave")));
+    libvirt.release_with(&xml, "saved");
+    let restore = |file: &str| {
+        libvirt.put("given", &xml);
+        let mut shell = libvirt.command("/bin/sh");
+        shell.args(["-c", r#"exec 7<"$0"; blockpool libvirt hook -- "$1" restore begin - <given; true"#, file, VM]);
+        libvirt.calls(&shell.current_dir(&libvirt.folder).succeeds(), &LAUNCH).map(drop)
+    };
+    assert_refused(restore("other"), "names no token");
+    restore(&managed).unwrap();
+}
