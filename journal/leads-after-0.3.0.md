@@ -7,15 +7,13 @@ The models that made and tested the fixes read these gaps in the code. None has 
 | Part | Lead |
 |---|---|
 | Forgotten hosts | An owner and its peer that are forgotten, and have lost the array too, don't stop a reopen |
-| Exports | One can step back if it ended at a rescue, or at a plain disk's checkpoint that has yet to count |
+| Exports | One that has ended at a rescue could still be followed by an older one, if a taker can't list the folder, or stalls before its rename for the whole rescue and export. So could one of an adopted volume without fingerprints whose guest has just rewritten a block with the same bytes |
 | Old folders | A folder that loses only its last 10 s in a power cut goes unnoticed. One that has gone back and takes over 5 s for a read gets a new head |
 | Copies of the array | `recover` knows an old one only on a host that `init` or `join` has set up |
 | Lost segments | Only a drain mends a broken trail. A durable flush and then a move leave the disk waiting |
-| Plain volumes | A drain only samples the volume. An adopted one without fingerprints that goes back is noticed only in blocks that its owner has served |
 | Frozen hosts | One that is frozen just after reading its fence mark can still send that write |
 | Imports | A raw disk that holds one container or compressed stream and only zeros besides is converted, unless it is named `.raw`. A writer that stalls for a whole import goes unnoticed |
 | Upgrades | A clone without a digest that the preview has upgraded is not served, and its release is unchecked. A slow copy of 0.2.0's array in which blocks were only overwritten passes |
-| Restores | A restored qcow2 overlay doesn't bring back a deleted image that it rests on |
 
 ## Looked into, and left
 
@@ -31,6 +29,11 @@ The models that made and tested the fixes read these gaps in the code. None has 
 
 ## Others
 
-- A drain that is stuck on a rotten block advises a reopen, which names the damage and mends nothing.
+- A drain that is stuck on a rotten block of a segment advises a reopen, which names the damage and mends nothing.
 - `status` doesn't show how much of a volume is unchecked. `disk check` does, but doesn't check manifests.
 - A peer that is paused while etcd is full never rejoins.
+
+## Plain volumes: no fix
+
+- A drain only samples the volume. It has read back a block of each write that it made, so it can miss only later damage, which no drain can rule out once it has returned. Reads, exports, checks and releases compare every block.
+- An adopted block that no host has read has nothing to be compared with. Only reading the whole volume before the adoption would give it that, and fingerprinting is that reading.

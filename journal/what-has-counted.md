@@ -25,5 +25,9 @@ A takeover may go on from before the folder's last batch, so an export that took
 - Refusing every folder with batches and no record would refuse a snapshot from the first 4 s of any epoch, which a large site always has. The `.epoch` file tells "no record yet" from "records missed by a slow copy".
   It also covers a copy that has missed all of the epoch's batches. Folders of earlier versions have no such file, and need `--allow-older` if they have batches and no record.
 
-Two cases can still step back, by writes that were never reported as durable. No file shows that a plain disk's write-back has begun, so its export takes the last checkpoint, even if that has yet to count.
-And an export takes a whole rescue, although a takeover may use another, living holder's log and write it again.
+Two cases still stepped back after that.
+
+- **A plain disk's checkpoint that had yet to count.** Having write-back wait for the record would slow write-through, stop it on a full array, and not help with older snapshots. So the reader looks at the volume: a changed block shows that the next checkpoint has counted.
+- **A rescue that a takeover passed over.** An export can't leave rescues out, since after a shutdown without etcd they have the last writes. Keeping the rescue for readers until the new owner has logged again would show writes that never committed. So the takeover uses the rescue.
+
+[The leads](leads-after-0.3.0.md) name what may be left of both.

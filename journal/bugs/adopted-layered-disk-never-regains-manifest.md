@@ -4,5 +4,7 @@
 
 **Cause.** The adopted volume has the disk's own identity. Setting it aside removes that identity's bin, and an identity without a bin counts as ended.
 
-**Open.** The script of this name shows it. Just keeping the bin is unsafe, by the code: its removal is what stops a paused second run of the command from deleting the name's next volume.
-The source needs an identity of its own.
+**Fix.** A disk that has a folder and no bin gets another place for the draft of its first manifest. A retirement removes that place first, as it does the usual one.
+Just keeping the bin is unsafe: its removal is what stops a paused second run of the command from deleting the name's next volume. A source with an identity of its own would not help disks that are adopted already.
+
+**Test.** The script of this name. **Cost.** Two more ops for each removal of a disk or an image.

@@ -4,5 +4,9 @@
 
 **Cause.** `find_state` in crates/blockpool/src/commands/stored/disk.rs gives `Lack::Records` on purpose for a head of the first format with batches and no record yet.
 
-**Open:** it still needs `--allow-older`, which gives all that the preview gave. The refusal now says that a sound snapshot can look like this (`a_copy_with_no_record_is_not_called_damaged`).
-Going on with a notice was rejected, since [a slow copy](slow-copy-goes-back-to-snapshot.md) has no record either, and would be restored with old content. The script of this name shows the refusal.
+**Fix.** Such a folder passes if its last batch lies in a segment that has room for more, and the header file of its last checkpoint is still there. Its owner had then neither gone on to a later segment nor begun to delete.
+Only going on with a notice was rejected, since [a slow copy](slow-copy-goes-back-to-snapshot.md) has no record either, and would be restored with old content.
+
+**Test.** The script of this name, and `a_copy_with_no_record_is_not_called_damaged`.
+
+**Cost.** A snapshot from those 4 s still needs `--allow-older` if the batch has filled its 64 MiB segment.

@@ -6,9 +6,8 @@
 
 **Cause.** Without a fingerprint, nothing tells a given-up write from the adopted content.
 
-**Fix.** The command refuses a reopen that loses counted writes while a part of the volume awaits its fingerprints, and names the ways out.
-Calling that part damaged would leave a disk that is mostly unreadable, although its volume is whole.
+**Fix.** A reopen that loses counted writes counts the part without fingerprints as damaged. At first it [refused](adopted-disk-cannot-be-reopened.md) instead.
 
-**Cost.** It also refuses if the volume has gone back together with the folder, since it can't know that. The operator then restores the disk under another name.
+**Cost.** It does so also if the volume has gone back together with the folder, since it can't know that. It names the restore that then keeps all.
 
 **Test.** `known_issues/reopen-mixes-moments-of-adopted-disk`.

@@ -13,6 +13,7 @@ use crate::named::Named;
 use crate::view::View;
 use blockpool_block::{BlockAddr, BlockRange, FileName, Volume};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::future::{Ready, ready};
 
 /// A report lists no more ranges than this.
 const LISTED_RANGES: usize = 1000;
@@ -66,14 +67,28 @@ impl Report {
 /// Reads all copies of the headers and of the map, and every live block, of the view and of its snapshots. It also
 /// compares a home volume with the map (D13). A read that the array fails counts as damage, as a bad sector must.
 pub async fn check(io: &impl Io, view: &View) -> Result<Report> {
+    check_in_use(io, view, at_rest).await
+}
+
+fn at_rest() -> Ready<Option<View>> {
+    ready(None)
+}
+
+/// Like [`check`], for a disk whose owner may go on. After a read has failed, `latest` gives its state then. A block that
+/// this has overwritten, or has in a sound place, is no damage.
+pub async fn check_in_use<F: Future<Output = Option<View>>>(
+    io: &impl Io,
+    view: &View,
+    latest: impl Fn() -> F,
+) -> Result<Report> {
     let files = view.files(io, Purpose::Upkeep);
-    let mut report = check_one(files, view, None).await;
+    let mut report = check_one(files, view, None, latest).await;
     let mut sound = (report.unreadable_blocks == 0).then(|| view.clone());
     // Each has most in common with the next later one.
     for snapshot in view.description().snapshots.iter().rev() {
         let mut own = match unless_damaged(view.open_snapshot(files, snapshot).await)? {
             Some(view) => {
-                let own = check_one(files, &view, sound.as_ref()).await;
+                let own = check_one(files, &view, sound.as_ref(), at_rest).await;
                 sound = (own.unreadable_blocks == 0).then_some(view).or(sound);
                 own
             }
@@ -93,7 +108,7 @@ pub async fn check(io: &impl Io, view: &View) -> Result<Report> {
 /// Like [`check`], for the view alone. Gives the number of its blocks that can't be read.
 pub async fn count_unreadable(io: &impl Io, view: &View) -> Result<u64> {
     let files = view.files(io, Purpose::Upkeep);
-    let report = check_one(files, view, None).await;
+    let report = check_one(files, view, None, at_rest).await;
     files.list().await.map(|_| report.unreadable_blocks)
 }
 
@@ -196,8 +211,38 @@ async fn leave_out_holes(io: &impl Io, volume: &Volume, located: &mut VecDeque<E
     left_out
 }
 
+/// Whether a later state of the disk no longer needs this extent, which has failed.
+async fn is_outdated(files: Files<'_, impl Io>, later: Option<&View>, Extent { range, content }: Extent) -> bool {
+    let Some(later) = later else { return false };
+    let mut scan = later.0.map.scan(range);
+    while let Some(located) = scan.next(files).await {
+        let mut now = later.mark_adopted(located);
+        let is_as_before = |it: &Extent| match it.content {
+            Content::Unwritten => content == Content::ZEROS_AT_HOME,
+            other => other == content || other == Content::Unreadable,
+        };
+        if now.iter().any(is_as_before) {
+            return false;
+        }
+        // What has only been moved is read in its new place.
+        now.retain(|it| it.content != Content::ZEROS_AT_HOME && it.content != Content::Adopted);
+        now.retain(|it| content.fingerprint().is_none_or(|old| it.content.fingerprint() == Some(old)));
+        for group in now.chunks(BLOCKS_AT_ONCE as usize) {
+            if blocks::read(files, later.home(), group).await.iter().any(|(_, block)| block.is_err()) {
+                return false;
+            }
+        }
+    }
+    true
+}
+
 /// It doesn't read the blocks again that it shares with a `sound` view.
-async fn check_one(files: Files<'_, impl Io>, view: &View, sound: Option<&View>) -> Report {
+async fn check_one<F: Future<Output = Option<View>>>(
+    files: Files<'_, impl Io>,
+    view: &View,
+    sound: Option<&View>,
+    latest: impl Fn() -> F,
+) -> Report {
     let mut sound = sound.map(|it| Sound { scan: it.0.map.scan(0..it.description().blocks()), ahead: VecDeque::new() });
     let mut report = Report::default();
     for position in &view.0.trail {
@@ -249,15 +294,22 @@ async fn check_one(files: Files<'_, impl Io>, view: &View, sound: Option<&View>)
                 first.range.start = end;
             }
             let extents = blocks::take_group(&mut located, BLOCKS_AT_ONCE);
-            let mut read = blocks::read(files, view.home(), &extents).await.into_iter();
+            let read = blocks::read(files, view.home(), &extents).await;
+            let has_failed =
+                read.iter().any(|it| it.1.is_err()) || extents.iter().any(|it| it.content == Content::Unreadable);
+            let later = if has_failed { latest().await.filter(|it| it.checkpoint() > view.checkpoint()) } else { None };
+            let mut read = read.into_iter();
             for extent in extents {
                 if extent.content == Content::Unreadable {
-                    report.add_unreadable(extent.range);
+                    if !is_outdated(files, later.as_ref(), extent.clone()).await {
+                        report.add_unreadable(extent.range);
+                    }
                     continue;
                 }
                 for (address, block) in read.by_ref().take(extent.blocks() as usize) {
                     match block {
                         Ok(_) => report.checked_blocks += 1,
+                        Err(_) if is_outdated(files, later.as_ref(), Extent::one(address, extent.content)).await => {}
                         Err(_) => report.add_failed(view, address, extent.content),
                     }
                 }

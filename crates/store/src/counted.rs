@@ -3,14 +3,20 @@
 //! A takeover may go on from before the folder's end, and log the later writes again. It never goes back behind what
 //! has counted, so a reader that stops there never gives an older state than an earlier reader did.
 
-use crate::batch::{self, Batch};
+use crate::batch::{self, Batch, Side};
+use crate::blocks::{self, HOME_BLOCKS};
 use crate::check::has_its_files;
 use crate::error::{Result, unless_damaged};
+use crate::extent::{Content, Extent};
 use crate::file::{File, FileId, Kind};
 use crate::header::Body;
 use crate::io::{Io, Purpose};
+use crate::map::Map;
 use crate::position::{Epoch, Position};
+use crate::settings::Settings;
 use crate::view::View;
+use blockpool_block::Fingerprint;
+use std::collections::VecDeque;
 
 /// What an epoch's records say (D3).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,26 +39,97 @@ pub async fn find_records(io: &impl Io, end: &View, epoch: Epoch) -> Result<Reco
 
 /// The disk at `counted`, which is the base of the epoch of `end` or one of its positions.
 ///
-/// Deletes and write-back don't wait for a record. If they may have taken something of that state, a later checkpoint
-/// has counted, and this gives that. If damage leaves no such state, it gives `end`.
+/// Deletes and write-back don't wait for a record. If they have taken something of that state, the next checkpoint has
+/// counted, and this gives that. If damage leaves no such state, it gives `end`.
 pub async fn open_counted(io: &impl Io, end: &View, counted: Position) -> Result<View> {
     if counted >= end.position() || end.position().is_rescue() {
         return Ok(end.clone());
     }
-    let candidates = match end.checkpoint() {
-        last if last <= counted => vec![counted],
-        // No file shows that a write-back has begun.
-        last if end.home().is_some() => vec![last],
-        _ => [vec![counted], checkpoints_after(io, end, counted).await?].concat(),
-    };
-    for position in candidates {
-        if let Some(view) = unless_damaged(View::open(io, &end.0.map.cache, end.disk(), position).await)?
-            && (view.checkpoint() == end.checkpoint() || has_its_files(io, &view).await)
+    let later = if end.checkpoint() > counted { checkpoints_after(io, end, counted).await? } else { Vec::new() };
+    let mut views = Vec::new();
+    for position in [counted].into_iter().chain(later) {
+        views.extend(unless_damaged(View::open(io, &end.0.map.cache, end.disk(), position).await)?);
+    }
+    for (index, view) in views.iter().enumerate() {
+        if view.checkpoint() == end.checkpoint()
+            || has_its_files(io, view).await && !is_written_over(io, view, &views[index + 1..]).await
         {
-            return Ok(view);
+            return Ok(view.clone());
         }
     }
     Ok(end.clone())
+}
+
+/// Whether the write-back of these later checkpoints may have changed a block that the view has in its home volume.
+async fn is_written_over(io: &impl Io, view: &View, later: &[View]) -> bool {
+    let (files, mut before) = (view.files(io, Purpose::Takeover), &view.0.checkpoint);
+    for checkpoint in later.iter().filter(|it| it.home().is_some()).map(|it| &it.0.checkpoint) {
+        if checkpoint.written_back.max(checkpoint.unfinished_pass.map(|pass| pass.goal)) > Some(view.position()) {
+            return true;
+        }
+        let mut new = checkpoint.layers.clone();
+        new.retain(|layer| !layer.is_at_home && before.layers.iter().all(|old| old.file != layer.file));
+        let map = Map::of_layers(&new, &view.0.map.cache);
+        let mut scan = map.scan(0..view.description().blocks());
+        while let Some(written) = scan.next(files).await {
+            for extent in written {
+                if has_landed(io, view, extent).await {
+                    return true;
+                }
+            }
+        }
+        before = checkpoint;
+    }
+    false
+}
+
+/// What can't be told counts as landed.
+async fn has_landed(io: &impl Io, view: &View, later: Extent) -> bool {
+    match later.content {
+        Content::Unreadable => return true,
+        content if content == Content::Unwritten || content.is_at_home() => return false,
+        _ => {}
+    }
+    let (files, mut scan) = (view.files(io, Purpose::Takeover), view.0.map.scan(later.range));
+    let new = later.content.fingerprint().unwrap_or(Fingerprint::ZERO);
+    while let Some(located) = scan.next(files).await {
+        let mut at_home = VecDeque::from_iter(view.present(located).into_iter().filter(|it| it.content.is_at_home()));
+        while !at_home.is_empty() {
+            let group = blocks::take_group(&mut at_home, HOME_BLOCKS as u64);
+            let (unchecked, checked): (Vec<_>, Vec<_>) =
+                group.into_iter().partition(|it| it.content == Content::Adopted);
+            let read = async |extents| view.read(io, extents, Purpose::Takeover).await.into_iter().map(|(_, it)| it);
+            if read(&checked).await.any(|block| block.is_err())
+                || read(&unchecked).await.any(|block| !block.is_ok_and(|block| block.fingerprint() != new))
+            {
+                return true;
+            }
+        }
+    }
+    false
+}
+
+impl View {
+    /// Of its checkpoints after `counted`, the last whose write-back may have begun: one that is still being written is not.
+    pub async fn last_finished_checkpoint(&self, io: &impl Io, counted: Position) -> Result<Option<Position>> {
+        let later = if self.checkpoint() > counted { checkpoints_after(io, self, counted).await? } else { Vec::new() };
+        for position in later.into_iter().rev() {
+            if unless_damaged(Batch::read_side(self.files(io, Purpose::Takeover), position, Side::Apart).await)?
+                .is_some()
+            {
+                return Ok(Some(position));
+            }
+        }
+        Ok(None)
+    }
+
+    /// For the end of a copy whose records say nothing: whether its owner had yet to go on to other files. It had not
+    /// filled this segment, and no later checkpoint had made it delete this one's header.
+    pub async fn is_before_any_sweep(&self, io: &impl Io, settings: Settings) -> Result<bool> {
+        let listed = self.files(io, Purpose::Takeover).list().await?;
+        let has_room = self.position().bytes().end < settings.segment_bytes.into();
+        Ok(has_room && listed.contains(&File::Header(self.checkpoint())))
+    }
 }
 
 /// In order, up to `end`.

@@ -24,7 +24,15 @@ pub struct Description {
 pub struct Home {
     pub volume: Volume,
     /// It covers all blocks of an adopted volume that have no fingerprints yet (D13). Empty for any other volume.
+    /// With its ends swapped it is empty too, and stands for [`Home::lost`].
     pub adopted: BlockRange,
+}
+
+impl Home {
+    /// It was adopted, until a reopen gave up writes that may lie anywhere in it. Its unwritten blocks are unreadable (D4).
+    pub fn lost(&self) -> BlockRange {
+        self.adopted.end..self.adopted.start
+    }
 }
 
 /// A change of the description (S12, D12). One that names an existing snapshot may use its pinned name.

@@ -1,7 +1,7 @@
 //! Reading a whole disk in order, in bounded memory.
 
 use crate::blocks;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::extent::{Content, Extent};
 use crate::io::{Io, Purpose};
 use crate::map::Scan;
@@ -39,19 +39,31 @@ impl<'a> Export<'a> {
             self.located = self.view.present(self.scan.next(self.view.files(io, Purpose::Upkeep)).await?).into();
         }
         let extents = blocks::take_group(&mut self.located, BLOCKS_AT_ONCE);
-        let mut blocks = self.view.read(io, &extents, Purpose::Upkeep).await.into_iter();
+        Some(self.view.pieces(io, extents, || self.scan.failure()).await)
+    }
+}
+
+impl View {
+    /// Reads extents that it has located. `unreadable` gives the error for those that it could not.
+    pub async fn pieces(
+        &self,
+        io: &impl Io,
+        extents: Vec<Extent>,
+        unreadable: impl Fn() -> Error,
+    ) -> Vec<(BlockRange, Result<Piece>)> {
+        let mut blocks = self.read(io, &extents, Purpose::Upkeep).await.into_iter();
         let mut pieces = Vec::new();
         for extent in extents {
             match extent.content {
                 Content::Unwritten => pieces.push((extent.range, Ok(Piece::Unwritten))),
                 Content::Zeros | Content::KeptZeros => pieces.push((extent.range, Ok(Piece::Zeros))),
-                Content::Unreadable => pieces.push((extent.range, Err(self.scan.failure()))),
+                Content::Unreadable => pieces.push((extent.range, Err(unreadable()))),
                 Content::Block { .. } | Content::Adopted => {
                     let read = blocks.by_ref().take(extent.blocks() as usize);
                     pieces.extend(read.map(|(address, block)| (address..address + 1, block.map(Piece::Block))));
                 }
             }
         }
-        Some(pieces)
+        pieces
     }
 }

@@ -59,7 +59,7 @@ mod writer;
 
 pub use blocks::within_same_ops;
 pub use changes::changes;
-pub use check::{Report, check, count_unreadable, has_its_files, is_tail_sound};
+pub use check::{Report, check, check_in_use, count_unreadable, has_its_files, is_tail_sound};
 pub use codec::Codec;
 pub use counted::{Records, find_records, open_counted};
 pub use cut::Cut;
@@ -74,7 +74,7 @@ pub use map::PageCache;
 pub use pack::{Pack, PackWriter};
 pub use position::{Epoch, Position};
 pub use rescue::rescue;
-pub use rescued::{find_rescue, has_rescue, keep_rescues, take_rescue};
+pub use rescued::{find_rescue, find_sound_rescue, has_rescue, keep_rescues, take_rescue};
 pub use salvage::Salvage;
 pub use settings::Settings;
 pub use snapshot::Snapshot;

@@ -28,6 +28,17 @@ pub async fn find_rescue(io: &impl Io, disk: DiskId, epoch: Epoch) -> Result<Opt
     Ok(choose(files, epoch, &files.list().await?).await?.map(|choice| choice.position))
 }
 
+/// Like [`find_rescue`], but only one all of whose blocks can be read.
+pub async fn find_sound_rescue(io: &impl Io, disk: DiskId, epoch: Epoch) -> Result<Option<Position>> {
+    let files = folder_of(io, disk);
+    for (batch, view) in all_whole(files, epoch, &files.list().await?).await? {
+        if is_sound(files, &batch, &view).await {
+            return Ok(Some(batch.position));
+        }
+    }
+    Ok(None)
+}
+
 /// Like [`find_rescue`], for a takeover (S6, step 1). It also finds a rescue that was kept beside the folder. If each
 /// of several is damaged, it keeps them all there, since the others may have what the chosen one lacks.
 pub async fn take_rescue(io: &impl Io, disk: DiskId, epoch: Epoch, settings: Settings) -> Result<Option<Position>> {

@@ -185,23 +185,32 @@ impl View {
         self.mark_adopted(extents)
     }
 
+    /// For a reopen that gives up writes which may have been written back. Where an adopted volume has no fingerprints,
+    /// nothing tells those from its content, so that part is lost. The next checkpoint says so. None if there is no such part.
+    pub fn without_unchecked(&self) -> Option<View> {
+        let mut state = (*self.0).clone();
+        let home =
+            Arc::make_mut(&mut state.checkpoint).description.home.as_mut().filter(|it| !it.adopted.is_empty())?;
+        home.adopted = home.adopted.end..home.adopted.start;
+        Some(View(Arc::new(state)))
+    }
+
     pub(crate) fn mark_adopted(&self, extents: Vec<Extent>) -> Vec<Extent> {
-        let home = self.description().home.as_ref();
-        let Some(adopted) = home.map(|home| &home.adopted).filter(|adopted| !adopted.is_empty()) else {
-            return extents;
+        let (adopted, unchecked) = match &self.description().home {
+            Some(home) if !home.adopted.is_empty() => (home.adopted.clone(), Content::Adopted),
+            Some(home) if !home.lost().is_empty() => (home.lost(), Content::Unreadable),
+            _ => return extents,
         };
         let mut shown = Vec::with_capacity(extents.len());
         for Extent { range, content } in extents {
-            let inside = overlap(&range, adopted);
+            let content = if content == Content::Adopted { unchecked } else { content };
+            let inside = overlap(&range, &adopted);
             if content != Content::Unwritten || inside.is_empty() {
                 shown.push(Extent { range, content });
                 continue;
             }
-            let parts = [
-                (range.start..inside.start, content),
-                (inside.clone(), Content::Adopted),
-                (inside.end..range.end, content),
-            ];
+            let parts =
+                [(range.start..inside.start, content), (inside.clone(), unchecked), (inside.end..range.end, content)];
             shown.extend(
                 parts.into_iter().filter(|part| !part.0.is_empty()).map(|(range, content)| Extent { range, content }),
             );

@@ -9,9 +9,10 @@
 //! Each later manifest keeps a second link in the identity's bin, so that losing it doesn't make an older one count.
 
 use super::directory::{Directory, if_present, make_folder, remove_folder};
+use super::folders::{DISKS_FOLDER, name_of};
 use super::pins::bin_of;
 use crate::manifests::{ManifestName, read_file};
-use blockpool_block::VolumeId;
+use blockpool_block::{DiskId, Folder, VolumeId};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
@@ -23,12 +24,17 @@ const SLOT: &str = "slot";
 
 /// Does nothing if the identity has ended.
 pub(super) fn prepare(directory: &Directory, volume: VolumeId) -> io::Result<()> {
-    if_present(directory.make_folder(&first_drafts(volume))).map(drop)
+    let folder = format!("{DISKS_FOLDER}/{}", name_of(Folder::Disk(DiskId(volume.0))));
+    match if_present(directory.make_folder(&first_drafts(volume)))? {
+        None if directory.attributes(&folder)?.is_some() => directory.make_folder(&drafts_without_bin(volume)),
+        _ => Ok(()),
+    }
 }
 
 /// False if the name is taken. Either way the name is flushed.
 pub(super) fn add(directory: &Directory, name: ManifestName, content: &[u8]) -> io::Result<bool> {
     let folder = match bin_of(name.volume) {
+        bin if name.number == 0 && directory.attributes(&bin)?.is_none() => drafts_without_bin(name.volume),
         _ if name.number == 0 => first_drafts(name.volume),
         bin if directory.attributes(&bin)?.is_some() => bin,
         // Some tools leave empty folders out of a copy of the array.
@@ -71,6 +77,8 @@ pub(super) fn remove(
     // Asking about the bin makes a client of NFS forget that the folder was missing.
     directory.attributes(&bin_of(name.volume))?;
     remove_folder(&directory.join(first_drafts(name.volume)))?;
+    directory.attributes(".blockpool")?;
+    remove_folder(&directory.join(drafts_without_bin(name.volume)))?;
     let (file, chutes) = (name.to_string(), format!("{CHUTE}{}.", name.volume));
     let is_there = || directory.refresh().and_then(|_| directory.attributes(&file)).map(|found| found.is_some());
     if is_there()? {
@@ -130,4 +138,9 @@ fn second_link(name: ManifestName) -> String {
 
 fn first_drafts(volume: VolumeId) -> String {
     format!("{}/drafts", bin_of(volume))
+}
+
+/// For a disk that has outlived its bin. That of a layered adoption ends when its source is set aside.
+fn drafts_without_bin(volume: VolumeId) -> String {
+    format!(".blockpool/drafts.{volume}")
 }

@@ -30,7 +30,7 @@ impl Operator {
                 marks,
                 seen,
             } => (Some(it), marks, seen),
-            Command::Drain => (None, MarkChange::NONE, 0),
+            Command::Drain | Command::Flush => (None, MarkChange::NONE, 0),
             _ => return Ok(None),
         };
         let Some(head) = self.heads_of(disk.id).await?.current().cloned() else { return Ok(None) };
@@ -78,6 +78,9 @@ impl Operator {
         }
         let view = open_closed(&self.array, disk.id, &next).await?;
         let confirmed = blockpool_store::confirm(&Storage::of(&self.array), &view).await;
+        if matches!((command, &confirmed), (Command::Flush, Ok(()) | Err(blockpool_store::Error::HomeDiffers(_)))) {
+            return Ok(Some(next));
+        }
         // A host may have started meanwhile, and gone on.
         if confirmed.is_err() && self.heads_of(disk.id).await?.current() != Some(&next) {
             return Ok(None);

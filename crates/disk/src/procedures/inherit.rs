@@ -12,6 +12,7 @@ use crate::state::disk::{Disk, State};
 use crate::state::log::{Piece, Unheld};
 use blockpool_block::Incarnation;
 use blockpool_store::{Epoch, Position};
+use futures::future::join;
 use std::time::Duration;
 
 /// The guest waits meanwhile, since its log is sealed. An array that hangs shows as little as one that fails.
@@ -69,8 +70,14 @@ async fn take_rescue(disk: &Disk, head: &Head) -> blockpool_store::Result<Option
 /// the right copy an old one (D2), which only a delete needn't mind.
 pub(crate) async fn inherit_confirmed(disk: &Disk, head: &Head, deletes: bool) -> Result<Inheritance, Trouble> {
     let log = inherit(disk, head).await?;
-    if deletes || log.mark == head.base || !is_seen_to_lack(disk, log.mark).await {
+    if deletes {
         return Ok(log);
+    }
+    let lacks_mark = async { log.mark != head.base && is_seen_to_lack(disk, log.mark).await };
+    match join(rescue_to_prefer(disk, head, &log), lacks_mark).await {
+        (Some(rescue), false) => return Ok(from_rescue(head, rescue, log)),
+        (None, false) => return Ok(log),
+        (_, true) => {}
     }
     // A later owner deletes this one's files.
     if read_head(disk).await? != *head {
@@ -82,6 +89,26 @@ pub(crate) async fn inherit_confirmed(disk: &Disk, head: &Head, deletes: bool) -
         return Ok(if position == log.mark { log } else { Inheritance::of(position) });
     }
     Err(Trouble::Damaged(format!("its batch at {:?} (epoch/segment/block) is missing, damaged or old", log.mark)))
+}
+
+/// An export may have ended at another holder's rescue. Going on from this log's mark would take the array back (P7).
+async fn rescue_to_prefer(disk: &Disk, head: &Head, log: &Inheritance) -> Option<Position> {
+    // No holder has more than the owner.
+    if log.source.is_none() || log.source == head.owner() && log.pieces.is_empty() {
+        return None;
+    }
+    let array = Array::of(disk);
+    let found = disk.io.within(CONFIRM_WITHIN, blockpool_store::find_sound_rescue(&array, disk.id(), head.epoch)).await;
+    found?.ok()?.filter(|rescue| *rescue != log.mark)
+}
+
+/// An owner's log stays on top, so that its writes in doubt need not be sent again. That takes it in one batch, since a
+/// part of it would put old over new.
+fn from_rescue(head: &Head, rescue: Position, log: Inheritance) -> Inheritance {
+    if log.source != head.owner() || log.pieces.iter().skip(1).any(|piece| piece.starts_cut) {
+        return Inheritance { is_home_quiet: log.is_home_quiet, ..Inheritance::of(rescue) };
+    }
+    Inheritance { mark: rescue, ..log }
 }
 
 async fn is_seen_to_lack(disk: &Disk, mark: Position) -> bool {

@@ -12,8 +12,8 @@ use crate::state::lease::LEASE_GIVEN;
 use crate::state::mirror::Mirror;
 use blockpool_block::{FileName, FolderOp};
 use blockpool_store::{
-    End, Error, Io, Position, Report, Salvage, View, all_files, check, extend_by_spare, find_end, is_tail_sound,
-    keep_rescues, undo_deletes,
+    Change, End, Epoch, Error, Io, Position, Report, Salvage, View, Writer, all_files, check, extend_by_spare,
+    find_end, is_tail_sound, keep_rescues, undo_deletes,
 };
 use std::time::Duration;
 
@@ -102,8 +102,16 @@ async fn examine(
     if witnessed.is_none() && end.lost.is_none() {
         end.view = extend_by_spare(array, end.view, head.epoch).await?;
     }
+    if is_behind(end.view.position(), end.lost, witnessed) {
+        end.view = end.view.without_unchecked().unwrap_or(end.view);
+    }
     let report = if is_suspect { check(array, &end.view).await? } else { Report::default() };
     Ok((end, report))
+}
+
+/// Whether the disk is known to have had a later position than this one.
+fn is_behind(position: Position, lost: Option<Position>, witnessed: Option<&Head>) -> bool {
+    lost.is_some() || witnessed.is_some_and(|witnessed| position < witnessed.base)
 }
 
 /// Takes the place of step 1. A log that can still be had is better than the folder, and so is tried first.
@@ -154,7 +162,17 @@ pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Res
     let mut log = Inheritance::of(prospect.position);
     if loses_counted || newest.undoes_strays {
         let view = View::open(&Salvage(&Patient(array)), &disk.pages, disk.id(), log.mark).await?;
-        log.pieces = strays::overwriting_log(disk, &view, loses_counted).await?;
+        // This epoch has no head. What it writes counts by becoming the base of the reopen's, as in S14.
+        let number = newest.epoch.max(log.mark.epoch()).number.saturating_add(1);
+        let reduced =
+            view.without_unchecked().filter(|_| is_behind(log.mark, prospect.lost, prospect.witnessed.as_ref()));
+        let same = Change::Grow { size_bytes: view.description().size_bytes };
+        let epoch = Epoch { number, nonce: disk.io.random() };
+        let mut writer = Writer::new(reduced.clone().unwrap_or(view), epoch, disk.config.store);
+        if reduced.is_some() {
+            writer.change(&Array::of(disk), &same, 0).await?;
+        }
+        log = strays::overwriting_log(disk, writer, loses_counted).await?;
     }
     Ok(log)
 }

@@ -5,13 +5,14 @@
 //! have the only copy of such a write, so it is first copied to a file among what is given up.
 
 use super::array::Array;
+use super::inherit::Inheritance;
 use super::stored::Gathering;
 use crate::interface::command::{CommandError, Trouble};
 use crate::interface::message::{self, Writes};
 use crate::state::disk::Disk;
-use crate::state::log::Piece;
+use crate::state::log::{Piece, to_store};
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, FileName, Folder, FolderOp, Payload, Volume};
-use blockpool_store::{Content, Cut, HomeOp, Io, Purpose, View};
+use blockpool_store::{Codec, Content, Cut, HomeOp, Io, Purpose, View, Writer};
 
 /// 1 MiB.
 const BLOCKS_AT_ONCE: u64 = 256;
@@ -21,10 +22,15 @@ const PIECE_ENTRIES: usize = 32;
 
 const CUT_PIECES: usize = Cut::MAX_ENTRIES / PIECE_ENTRIES / 2;
 
-/// A log that changes nothing of the disk at that view. `keeps` is false if an earlier reopen has made the copy.
-pub(crate) async fn overwriting_log(disk: &Disk, view: &View, keeps: bool) -> Result<Vec<Piece>, CommandError> {
-    let Some(home) = &view.description().home else { return Ok(Vec::new()) };
-    let (end, mut pieces, mut entries) = (view.description().blocks(), Vec::new(), Vec::<(BlockRange, Block)>::new());
+/// What doesn't fit into memory goes to the folder in batches of 4 MiB.
+const BATCH_PIECES: usize = 32;
+
+/// A log that changes nothing of the disk at the writer's view. `keeps` is false if an earlier reopen has made the copy.
+pub(crate) async fn overwriting_log(disk: &Disk, writer: Writer, keeps: bool) -> Result<Inheritance, CommandError> {
+    let view = &writer.view().clone();
+    let Some(home) = &view.description().home else { return Ok(Inheritance::of(view.position())) };
+    let (end, mut entries) = (view.description().blocks(), Vec::<(BlockRange, Block)>::new());
+    let mut log = Overwrites { disk, writer, pieces: Vec::new(), has_spilled: false };
     let mut copy = Kept { disk, file: None };
     let mut next = 0;
     loop {
@@ -45,15 +51,15 @@ pub(crate) async fn overwriting_log(disk: &Disk, view: &View, keeps: bool) -> Re
                 _ => entries.push((address..address + 1, block)),
             }
             if entries.len() == PIECE_ENTRIES {
-                pieces.push(hold(disk, pieces.len(), std::mem::take(&mut entries))?);
+                log.push(std::mem::take(&mut entries)).await?;
             }
         }
     }
     if !entries.is_empty() {
-        pieces.push(hold(disk, pieces.len(), entries)?);
+        log.push(entries).await?;
     }
     copy.finish().await?;
-    Ok(pieces)
+    log.finish().await
 }
 
 struct Stray {
@@ -119,23 +125,77 @@ async fn lacking(disk: &Disk, view: &View, volume: &Volume, range: BlockRange) -
         found.push(read(address..address + 1).await.pop());
     }
     for extent in extents {
-        let mut wanted = Gathering::new(extent.range.start, extent.range.clone().map(|_| None).collect());
-        wanted.fill_from(disk, view).await;
-        let why = "its image can't be read, and is needed to take the lost writes off its volume";
-        let wanted = wanted.finish().ok_or_else(|| Trouble::Array(why.into()))?;
         let pair =
             |(address, wanted)| Stray { address, wanted, found: found[(address - range.start) as usize].clone() };
-        lacking.extend(extent.range.zip(wanted).map(pair).filter(|it| it.found.as_ref() != Some(&it.wanted)));
+        let wanted = sound_blocks(disk, view, extent.range).await?.into_iter();
+        lacking.extend(wanted.map(pair).filter(|it| it.found.as_ref() != Some(&it.wanted)));
     }
     Ok(lacking)
 }
 
-fn hold(disk: &Disk, index: usize, entries: Vec<(BlockRange, Block)>) -> Result<Piece, CommandError> {
-    let entries = entries.into_iter().map(|(range, block)| (range, message::Content::Whole(block))).collect();
-    let writes = Writes { starts_cut: index.is_multiple_of(CUT_PIECES), age: None, entries };
-    Piece::receive(disk.io.now(), &disk.memory, &disk.memory.inherited, writes).map_err(|_| {
-        let why = "its volume has more of the lost writes than this host has memory to undo; restore it from the array's \
-                   own folder under another name";
-        CommandError::Invalid(why.into())
-    })
+/// The disk's blocks in the range, without those that are damaged in its image. No guest can read these either.
+async fn sound_blocks(disk: &Disk, view: &View, range: BlockRange) -> Result<Vec<(BlockAddr, Block)>, Trouble> {
+    let gather = async |range: BlockRange| {
+        let mut wanted = Gathering::new(range.start, range.map(|_| None).collect());
+        wanted.fill_from(disk, view).await;
+        wanted.finish()
+    };
+    if let Some(blocks) = gather(range.clone()).await {
+        return Ok(range.zip(blocks).collect());
+    }
+    let failure =
+        || Trouble::Array("its image can't be read, and is needed to take the lost writes off its volume".into());
+    let (image, mut blocks) = (view.description().origin.as_ref().ok_or_else(failure)?, Vec::new());
+    for one in range.map(|address| address..address + 1) {
+        // Only a block that the array gives, and that the pool then refuses, is damaged.
+        Array::of(disk).home(&image.volume, HomeOp::Read(one.clone()), Purpose::Upkeep).await.map_err(|_| failure())?;
+        blocks.extend(one.clone().zip(gather(one).await.unwrap_or_default()));
+    }
+    Ok(blocks)
+}
+
+/// They stay in memory while they fit, so that a small reopen needs no room on the array. Otherwise all go to the folder.
+struct Overwrites<'a> {
+    disk: &'a Disk,
+    writer: Writer,
+    pieces: Vec<Piece>,
+    has_spilled: bool,
+}
+
+impl Overwrites<'_> {
+    async fn push(&mut self, entries: Vec<(BlockRange, Block)>) -> Result<(), CommandError> {
+        let whole = entries.iter().cloned().map(|(range, block)| (range, message::Content::Whole(block))).collect();
+        let writes = Writes { starts_cut: self.pieces.len().is_multiple_of(CUT_PIECES), age: None, entries: whole };
+        let disk = self.disk;
+        if let Ok(piece) = Piece::receive(disk.io.now(), &disk.memory, &disk.memory.inherited, writes) {
+            self.pieces.push(piece);
+            return Ok(());
+        }
+        self.spill().await?;
+        let mut cut = Cut::new(0);
+        for (range, block) in entries {
+            if block.is_zero() { cut.fill(range, block) } else { cut.write(range.start, block) }
+        }
+        self.append(&cut).await
+    }
+
+    async fn spill(&mut self) -> Result<(), CommandError> {
+        self.has_spilled = true;
+        for pieces in std::mem::take(&mut self.pieces).chunks(BATCH_PIECES) {
+            let entries = pieces.iter().flat_map(Piece::entries);
+            self.append(&to_store(0, entries.map(|(range, block)| (range.clone(), block)))).await?;
+        }
+        Ok(())
+    }
+
+    async fn append(&mut self, cut: &Cut) -> Result<(), CommandError> {
+        Ok(self.writer.append_with(&Array::of(self.disk), cut, Codec::Raw).await.map(drop)?)
+    }
+
+    async fn finish(mut self) -> Result<Inheritance, CommandError> {
+        if self.has_spilled {
+            self.spill().await?;
+        }
+        Ok(Inheritance { pieces: self.pieces, ..Inheritance::of(self.writer.view().position()) })
+    }
 }

@@ -40,7 +40,7 @@ scripts! {
     #[ignore = "needs the programs of 0.2.0"]
     slow_copy_of_old_version_restores_mix, [], Fixed;
     withdrawn_rollout_returns_at_reset, [], Fixed;
-    adopted_layered_disk_never_regains_manifest, [], Open("the drain succeeded without writing the");
+    adopted_layered_disk_never_regains_manifest, [], Fixed;
     arriving_file_is_adopted_short, [], Fixed;
     held_back_lun_returns_with_old_size, [LoopDevices], Fixed;
     #[ignore = "depends on the clock, so CI has it in virtual time: see orphans.rs"]
@@ -53,7 +53,7 @@ scripts! {
     lone_owner_reads_wait_for_etcd, [], Fixed;
     passing_read_error_leaves_blocks_unchecked, [], Fixed;
     #[ignore = "needs the programs of the preview"]
-    previews_snapshot_is_called_damaged, [], Open("a sound snapshot of the preview's array is");
+    previews_snapshot_is_called_damaged, [], Fixed;
     raw_disk_is_imported_decompressed, [], Fixed;
     reader_reconnects_across_revert, [], Fixed;
     start_beside_silent_host_leaves_no_visit, [], Fixed;

@@ -25,9 +25,16 @@ scripts! {
     restore_from_own_array_ignores_etcd, [], Fixed;
     bad_block_stops_export, [], Open("block 0 of the home volume");
     bad_volume_block_advises_reopen, [], Open("was misled: 1");
-    plain_clone_cannot_be_reopened, [], Open("memory to undo");
+    plain_clone_cannot_be_reopened, [], Fixed;
     power_cut_keeps_given_up_writes, [], Fixed;
     given_up_write_lands_late, [], Fixed;
-    changing_disk_is_not_exported, [], Open("keeps changing while it is read");
+    changing_disk_is_not_exported, [], Fixed;
     unopenable_folder_pins_images, [], Open("tell whether disk vm needs image unused");
+    adopted_disk_cannot_be_reopened, [], Fixed;
+    plain_clone_needs_its_image_to_reopen, [], Fixed;
+    export_steps_back_from_rescue, [], Fixed;
+    export_steps_back_from_checkpoint, [], Fixed;
+    export_without_hosts_is_refused, [], Fixed;
+    check_calls_busy_disk_damaged, [], Fixed;
+    restored_overlay_lacks_its_image, [], Fixed;
 }

@@ -128,7 +128,7 @@ impl Scan<'_> {
 
     /// Why the last step has had an unreadable extent.
     pub fn failure(&self) -> Error {
-        self.hand.failure.clone().expect("an extent is unreadable only if a page has failed")
+        self.hand.failure.clone().unwrap_or_else(|| Error::Damaged("a part of the adopted volume".into()))
     }
 }
 

@@ -1,12 +1,12 @@
 //! `disk check`: reads and verifies all that a disk needs, and changes nothing.
 
-use super::disk::{Content, Source, StoredDisk, Tolerance};
+use super::disk::{Content, Source, StoredDisk};
 use super::{BLOCK, READINGS};
 use crate::commands::Bars;
 use crate::commands::folders::{CheckedImage, unreadable_in_image};
 use anyhow::{Result, bail};
 use blockpool_block::{BlockRange, ImageId, Map, VolumeName};
-use blockpool_store::{Report, Snapshot};
+use blockpool_store::{Report, Snapshot, check_in_use};
 use serde::Serialize;
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
@@ -61,11 +61,11 @@ pub async fn check_disks(source: Source<'_>, names: &[String], bars: Bars) -> Ve
 
 /// What looks like damage in a disk that has gone on meanwhile may only have been cleaned up or written back.
 async fn check_at_rest(source: Source<'_>, name: &str, images: &mut Images) -> Result<Checked> {
-    let mut disk = source.open(name, None, Tolerance::default()).await?;
+    let mut disk = source.open_to_check(name).await?;
     for _ in 0..READINGS {
-        let checked = check(source, &disk, images).await?;
+        let checked = check(source, name, &disk, images).await?;
         let position = disk.position();
-        disk = source.open(name, None, Tolerance::default()).await?;
+        disk = source.open_to_check(name).await?;
         if checked.sound || disk.position() == position {
             return Ok(checked);
         }
@@ -73,11 +73,15 @@ async fn check_at_rest(source: Source<'_>, name: &str, images: &mut Images) -> R
     bail!("it keeps changing while it is read; stop its VM, or check a snapshot of the array")
 }
 
-async fn check(source: Source<'_>, disk: &StoredDisk, images: &mut Images) -> Result<Checked> {
+async fn check(source: Source<'_>, name: &str, disk: &StoredDisk, images: &mut Images) -> Result<Checked> {
     let Content::Folder(_, view) = &disk.content else {
         bail!("version 0.2.0 kept no fingerprints of its blocks; `blockpool disk export` reads all that it has");
     };
-    let (mut report, home) = (blockpool_store::check(&disk.storage, view).await?, disk.description.home.as_ref());
+    let latest = || async move {
+        let Content::Folder(_, view) = source.open_to_check(name).await.ok()?.content else { return None };
+        Some(view)
+    };
+    let (mut report, home) = (check_in_use(&disk.storage, view, latest).await?, disk.description.home.as_ref());
     if let Some((origin, image)) = disk.description.origin.as_ref().zip(source.image_of(disk).await?) {
         if let Entry::Vacant(unread) = images.entry(origin.id) {
             unread.insert(ImageDamage::of(&image).await);
@@ -89,7 +93,13 @@ async fn check(source: Source<'_>, disk: &StoredDisk, images: &mut Images) -> Re
         report.unreadable.extend(unreadable);
         if let Some(home) = home {
             let bad = CheckedImage::at(image, &home.volume).bad_blocks().await;
-            let differs = !unreadable_in_image(&disk.storage, view, &bad).await.is_empty();
+            let mut bad = unreadable_in_image(&disk.storage, view, &bad).await;
+            if !bad.is_empty()
+                && let Some(later) = latest().await
+            {
+                bad = unreadable_in_image(&disk.storage, &later, &bad).await;
+            }
+            let differs = !bad.is_empty();
             report.damaged_files.extend(differs.then(|| home.volume.name.clone()));
         }
     }

@@ -11,7 +11,7 @@ use blockpool_block::{Block, BlockRange, DiskId, Image};
 use blockpool_cluster::etcd::Etcd;
 use blockpool_disk::{Head, HeadFormat, Switches, Tenure, Witness};
 use blockpool_store::{
-    self as store, Description, End, Export, Io, PageCache, Piece, Position, Records, Salvage, View,
+    self as store, Description, End, Export, Io, PageCache, Piece, Position, Records, Salvage, Settings, View,
 };
 use futures::future::OptionFuture;
 
@@ -30,6 +30,14 @@ pub struct Tolerance {
     pub skips_bad_blocks: bool,
     /// The latest state that can be opened will do, although the disk is known to have had a later one.
     pub allows_older: bool,
+}
+
+/// What is read of a home volume.
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    Content,
+    /// Also where the disk has zeros or its image.
+    WholeVolume,
 }
 
 pub(super) struct StoredDisk {
@@ -52,14 +60,28 @@ pub(super) enum AnyPieces<'a> {
 
 impl Source<'_> {
     pub(super) async fn open(self, name: &str, snapshot: Option<&str>, tolerance: Tolerance) -> Result<StoredDisk> {
+        self.open_for(Reach::Content, name, snapshot, tolerance).await
+    }
+
+    pub(super) async fn open_to_check(self, name: &str) -> Result<StoredDisk> {
+        self.open_for(Reach::WholeVolume, name, None, Tolerance::default()).await
+    }
+
+    async fn open_for(
+        self,
+        reach: Reach,
+        name: &str,
+        snapshot: Option<&str>,
+        tolerance: Tolerance,
+    ) -> Result<StoredDisk> {
         let (mut disk, images) = match self {
             Source::Cluster(operator) => {
                 let record = operator.disk(name).await?;
                 let witness = operator.etcd.furthest_witness(record.id).await?;
-                let disk = open_folder(Storage::of(&operator.array), record.id, witness, tolerance).await?;
+                let disk = open_folder(Storage::of(&operator.array), record.id, witness, tolerance, reach).await?;
                 (disk, Vec::from_iter(record.origin))
             }
-            Source::Folder(from, etcd) => open_in(from, etcd, name, tolerance).await?,
+            Source::Folder(from, etcd) => open_in(from, etcd, name, tolerance, reach).await?,
         };
         if let Some(name) = snapshot {
             disk = disk.into_snapshot(name).await?;
@@ -88,13 +110,14 @@ async fn open_in(
     etcd: Option<&Etcd>,
     name: &str,
     tolerance: Tolerance,
+    reach: Reach,
 ) -> Result<(StoredDisk, Vec<Image>)> {
     let (backup, (found, images)) = (Backup::open(&from.folder)?, from.find(name)?);
     let storage = Storage::Backup(backup.clone());
     let disk = match found {
         Found::Folder(id) => {
             let witness = OptionFuture::from(etcd.map(|etcd| if_etcd_answers(etcd.furthest_witness(id)))).await;
-            let disk = open_folder(storage, id, witness.flatten().flatten(), tolerance).await?;
+            let disk = open_folder(storage, id, witness.flatten().flatten(), tolerance, reach).await?;
             match &disk.description.home {
                 Some(home) => from.place_volume(&backup, &home.volume, home.adopted.is_empty())?,
                 None => ensure!(from.volume.is_none(), "it is layered and has no volume, so leave --volume out"),
@@ -125,6 +148,7 @@ async fn open_folder(
     id: DiskId,
     witness: Option<Witness>,
     tolerance: Tolerance,
+    reach: Reach,
 ) -> Result<StoredDisk> {
     // Whatever shows a later epoch is read before the head, since a head that is in use only ever rises.
     let written_in = store::latest_epoch(&storage, id).await;
@@ -137,9 +161,9 @@ async fn open_folder(
             head.tenure != Tenure::Deleted || tolerance.allows_older,
             "it has been deleted or released; to take what is left of it, add --allow-older"
         );
-        let mut found = find_state(&storage, &cache, id, &head, drained).await;
+        let mut found = find_state(&storage, &cache, id, &head, drained, reach).await;
         if tolerance.allows_older && matches!(found, Err(store::Error::Array(_))) {
-            found = find_state(&Salvage(&storage), &cache, id, &head, drained).await;
+            found = find_state(&Salvage(&storage), &cache, id, &head, drained, reach).await;
         }
         // An owner may have gone on, and deleted what was just found. Damage looks the same twice.
         let finding = Some((head.epoch, found.as_ref().map(|(_, lack)| *lack).map_err(Clone::clone)));
@@ -182,19 +206,27 @@ async fn find_state(
     id: DiskId,
     head: &Head,
     witnessed: Option<Position>,
+    reach: Reach,
 ) -> store::Result<(View, Option<Lack>)> {
     let End { view: end, lost, .. } = store::find_end(io, cache, id, head.epoch, head.base, witnessed).await?;
-    if lost.is_some() || head.owner().is_none() || end.position() > head.base && end.position().is_rescue() {
+    if lost.is_some() || head.tenure == Tenure::Deleted || end.position() > head.base && end.position().is_rescue() {
         return Ok((end, lost.map(Lack::Position)));
     }
     let counted = match store::find_records(io, &end, head.epoch).await? {
+        // A closed disk's checkpoint counts only by becoming the next base (S14).
+        _ if head.tenure == Tenure::Closed => head.base,
         Records::Newest(position) => position,
         Records::NoneYet if head.format == HeadFormat::First && end.position() > head.base => {
-            return Ok((end, Some(Lack::MaybeRecords)));
+            let is_last = end.is_before_any_sweep(io, Settings::default()).await?;
+            return Ok((end, (!is_last).then_some(Lack::MaybeRecords)));
         }
         Records::NoneYet => head.base,
         Records::Lost => return Ok((end, Some(Lack::Records))),
     };
+    // No file shows that a write-back has begun, and only the last checkpoint explains all that it may have written.
+    let is_whole_volume = reach == Reach::WholeVolume && end.description().home.is_some() && head.owner().is_some();
+    let counted =
+        if is_whole_volume { end.last_finished_checkpoint(io, counted).await?.unwrap_or(counted) } else { counted };
     Ok((store::open_counted(io, &end, counted).await?, None))
 }
 
@@ -246,6 +278,11 @@ impl StoredDisk {
     /// Whether hosts may hold writes that the folder lacks.
     pub fn is_open(&self) -> bool {
         matches!(&self.content, Content::Folder(head, _) if head.tenure != Tenure::Closed)
+    }
+
+    /// Whether it ends at a rescue. A takeover that began before that was whole goes on from an earlier state.
+    pub fn may_be_passed_over(&self) -> bool {
+        matches!(&self.content, Content::Folder(head, view) if view.position().is_rescue() && view.position() > head.base)
     }
 
     pub fn say_if_in_use(&self, name: &str) {

@@ -1,8 +1,8 @@
 //! `disk export`: a disk as a sparse raw file, which gets its name only once it is whole and flushed.
 
-use super::READINGS;
 use super::disk::Source;
 use super::moment::{Moment, Overtaken};
+use super::{READINGS, catch_up};
 use crate::commands::folders::runs_of;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{AtFlags, CWD, OFlags};
@@ -24,7 +24,11 @@ pub async fn export_disk(moment: Moment<'_>, path: &Path) -> Result<()> {
                 let mut runs = runs_of(blocks).into_iter();
                 runs.try_for_each(|(offset, bytes)| output.file.write_all_at(&bytes, offset)).with_context(cant_write)
             };
-            match moment.read(&disk, "exporting", write).await {
+            let read = match catch_up::view_to_follow(&disk) {
+                Some(_) => catch_up::export(moment, &mut disk, &output.file).await,
+                None => moment.read(&disk, "exporting", write).await,
+            };
+            match read {
                 Err(error) if error.is::<Overtaken>() => {
                     disk = moment.open_as_it_is().await?;
                     continue;
@@ -52,7 +56,9 @@ struct Output {
 impl Output {
     fn beside(path: &Path) -> io::Result<Output> {
         let nameless = OFlags::TMPFILE.bits().cast_signed();
-        if let Ok(file) = File::options().write(true).mode(0o600).custom_flags(nameless).open(folder_of(path)) {
+        if let Ok(file) =
+            File::options().read(true).write(true).mode(0o600).custom_flags(nameless).open(folder_of(path))
+        {
             return Ok(Output { file, hidden_name: None });
         }
         let (file, name) =

@@ -1,6 +1,7 @@
 //! `disk export`, `disk check`, `disk restore` and `image create`, which read a disk from its folder and not through a host.
 
 mod backup;
+mod catch_up;
 mod check;
 mod disk;
 mod export;

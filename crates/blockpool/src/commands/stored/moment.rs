@@ -51,7 +51,7 @@ impl Moment<'_> {
     ) -> Result<()> {
         let read = self.pass_on(disk, verb, take).await;
         let is_proven = read.is_ok() && !disk.has_unchecked_blocks() && !self.tolerance.skips_bad_blocks;
-        if !is_proven
+        if (!is_proven || disk.may_be_passed_over())
             && let now = self.open_as_it_is().await?
             && now.position() != disk.position()
             && !self.is_read_alike(&now, &read).await

@@ -10,10 +10,12 @@ use super::own_array::is_same_folder;
 use crate::commands::claims::{AlreadyExists, Contested};
 use crate::commands::disk_names::Heir;
 use crate::commands::folders::{CheckedImage, NewFolder, Storage};
+use crate::commands::formats::backing_file;
 use crate::commands::image_names::UsedName;
 use crate::commands::import::import_command;
 use crate::commands::index::ChangedImage;
 use crate::commands::limits::{KEPT_NAME_CHARS, check_name, check_size};
+use crate::commands::overlays::refers_to;
 use crate::commands::{Content, NameReuse, Operator, notice};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::Image;
@@ -60,6 +62,13 @@ pub async fn restore_disk(operator: &Operator, restore: &Restore) -> Result<()> 
     let (description, head) = claims.or_undo(&claimed, copy).await?;
     operator.publish_disk(&claimed, &description, head).await?;
     disk.say_if_in_use(&restore.name);
+    if let Some(Image { volume, .. }) = lacking_backing_image(operator, restore, &disk).await {
+        notice(&format!(
+            "if its VM uses it as a qcow2 overlay, it also needs image {volume}, which is gone; import {} as that image, \
+             and give the overlay the new pinned name with `qemu-img rebase -u`",
+            restore.from.folder.join(&*volume.name).display()
+        ));
+    }
     if disk.switches.auto_reset {
         notice(&format!(
             "its auto-reset is not restored; `blockpool disk auto-reset {name} on` switches that on again"
@@ -69,6 +78,17 @@ pub async fn restore_disk(operator: &Operator, restore: &Restore) -> Result<()> 
         notice("its snapshots are not restored; --snapshot makes a disk of one");
     }
     Ok(())
+}
+
+/// The backup's image that a qcow2 header in the disk names, if the cluster lacks it. On a raw disk the guest has written
+/// that header, so it restores nothing (R33).
+async fn lacking_backing_image(operator: &Operator, restore: &Restore, disk: &StoredDisk) -> Option<Image> {
+    let (range, first) = disk.reader(None).next().await?.into_iter().next()?;
+    let first = first.ok().filter(|_| range.start == 0)?;
+    let backing = backing_file(&first[..])?;
+    let image = restore.from.find(&restore.name).ok()?.1.into_iter().find(|image| refers_to(backing, image))?;
+    let is_there = operator.image(&image.volume.name).await.is_ok_and(|now| now.id == image.id);
+    (!is_there).then_some(image)
 }
 
 impl Restore {

@@ -63,6 +63,12 @@ fn a_copy_with_no_record_is_not_called_damaged() {
     let folder = cluster.path("running");
     tool("find").args([&folder, "-name", "*.counted", "-delete"]).succeeds();
     let export = format!("disk export durable {folder}.raw --from {folder}");
+    cluster.ok(&export);
+    assert_same("durable", &read(&cluster, "running.raw"), &read(&cluster, "read/durable-running"));
+
+    // A slow copy that lacks later files lacks the header that was deleted before them too.
+    std::fs::remove_file(format!("{folder}.raw")).unwrap();
+    tool("find").args([&folder, "-name", "*.header", "-delete"]).succeeds();
     let refusal = cluster.fails(&export);
     assert!(refusal.contains("sound snapshot") && !refusal.contains("is damaged"), "{refusal}");
     cluster.ok(&format!("{export} --allow-older"));
