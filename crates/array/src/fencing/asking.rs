@@ -26,6 +26,8 @@ pub async fn ask(
     match wait_for_answer(marks, clock, session, grace).await {
         // The holder may just have finished, and cleared its other marks away.
         Err(_) if is_fenced(marks, session).await? => Ok(Ok(())),
+        // Without its pulse it can't answer, and a report can still mark its sessions.
+        Err(error) if is_unusable(&error) => Ok(Err(Error::Silent)),
         Ok(Err(Error::Silent)) if planted!(SilenceIsFence) => Ok(Ok(())),
         answer => answer,
     }
@@ -93,6 +95,57 @@ impl Silence {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fencing::Unfinished;
+    use std::cell::Cell;
+
+    /// A living holder. Its last report is of session 0, and the array has had no room for a later one.
+    struct Pulsing(Cell<u32>);
+
+    impl Marks for Pulsing {
+        async fn get(&self, counter: Counter) -> io::Result<u32> {
+            Ok(if matches!(counter, Counter::Pulse) { self.0.replace(self.0.get() + 1) } else { 0 })
+        }
+
+        async fn set(&self, _: Counter, _: u32) -> io::Result<()> {
+            Ok(())
+        }
+
+        async fn unfinished(&self) -> Option<Unfinished> {
+            Some(Unfinished { closed: 1, volumes: Vec::new() })
+        }
+
+        async fn set_unfinished(&self, _: &Unfinished) -> io::Result<()> {
+            Err(io::ErrorKind::StorageFull.into())
+        }
+
+        async fn reopen(&self) -> Option<Self> {
+            None
+        }
+    }
+
+    impl Clock for Pulsing {
+        fn now(&self) -> Duration {
+            Duration::ZERO
+        }
+
+        async fn sleep(&self, _: Duration) {}
+    }
+
+    #[test]
+    fn a_report_vouches_only_for_the_sessions_that_it_has_closed() {
+        let is_vouched_for = |session| {
+            let holder = Pulsing(Cell::default());
+            let answer = futures::executor::block_on(ask(&holder, &holder, session, OUTAGE)).unwrap();
+            let Err(Error::StillWriting { volumes }) = answer else { panic!("{answer:?}") };
+            volumes.is_some()
+        };
+        assert!(is_vouched_for(0) && !is_vouched_for(1));
+        #[cfg(debug_assertions)]
+        {
+            planted::plant(planted::Bug::OldAnswerCounts);
+            assert!(is_vouched_for(1));
+        }
+    }
 
     #[test]
     fn time_in_which_the_array_hangs_is_not_held_against_a_host() {

@@ -11,8 +11,8 @@ use futures::future::join_all;
 use std::time::{Duration, Instant};
 use tokio::time::{sleep, timeout};
 
-/// A writer process that is alive answers in under a second. Without an answer, the operator's word stands.
-const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+/// A hung array must not hold up the forgetting of a host.
+const SIGNED_OUT_WITHIN: Duration = Duration::from_secs(2);
 /// A host with nothing in its way has left well within this.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(5);
 /// Outlasts the membership of a daemon that has ended without giving it up.
@@ -31,11 +31,16 @@ impl Operator {
     /// The operator's word of R12: no process of this host but the one that runs now can write to the array. Gives the
     /// number of sessions that need no fence any more.
     pub async fn fence(&self, name: &str) -> Result<usize> {
-        let unreachable =
-            || format!("can't mark the sessions of {name} on the array; run this again where the array can be reached");
         // In this order: a process that starts meanwhile has no session in the list, or is seen running.
-        self.host(name).await?;
+        let was_known = self.etcd.host_named(name).await?.is_some();
         let sessions = on_array(self.array.sessions_of(name)).await;
+        // A recovery makes no entry for a host that has been forgotten.
+        if !was_known
+            && let Ok(sessions @ [_, ..]) = sessions.as_deref()
+            && self.etcd.host_named(name).await?.is_none()
+        {
+            return self.mark_fenced(name, sessions).await;
+        }
         let entry = self.host(name).await?;
         let running = self.running(&entry).await?;
         let daemon = if running.is_empty() { None } else { self.contacts.status_now(entry.address).await.ok() };
@@ -44,31 +49,36 @@ impl Operator {
             running == Vec::from_iter(daemon.iter().map(|daemon| daemon.id)),
             "{name} is still a member, but doesn't answer; if it is off, try again in a few seconds"
         );
-        let mut sessions = sessions.with_context(unreachable)?;
+        let mut sessions = sessions.with_context(|| unmarked(name))?;
         if let Some(daemon) = daemon {
             sessions.retain(|session| !daemon.has_opened(*session));
             ensure!(!sessions.is_empty(), "{name} is running, and has left nothing to fence");
         }
-        self.ensure_no_writer_answers(name, &sessions).await?;
-        for session in &sessions {
-            on_array(self.array.mark_fenced(*session)).await.with_context(unreachable)?;
-        }
+        let marked = self.mark_fenced(name, &sessions).await?;
         if running.is_empty() {
             self.etcd.mark_powered_off(&entry).await?;
         }
-        Ok(sessions.len())
+        Ok(marked)
     }
 
     /// A writer process outlives its daemon, so a host that looks dead may still be on, with writes in flight.
-    async fn ensure_no_writer_answers(&self, name: &str, sessions: &[SessionId]) -> Result<()> {
-        let answers = join_all(sessions.iter().map(|session| timeout(ANSWER_WITHIN, self.array.fence(*session))));
-        let is_writing = |answer: &_| matches!(answer, Ok(Err(blockpool_array::Error::StillWriting { .. })));
+    /// The question has no time limit, since a slow array would then pass for a silent writer.
+    async fn mark_fenced(&self, name: &str, sessions: &[SessionId]) -> Result<usize> {
+        let answers = join_all(sessions.iter().map(|session| self.array.fence(*session))).await;
+        let is_writing = |answer: &_| matches!(answer, Err(blockpool_array::Error::StillWriting { .. }));
         ensure!(
-            !answers.await.iter().any(is_writing),
+            !answers.iter().any(is_writing),
             "{name} is not off: it answers through the array, and some of its writes may still land; check its path to \
              the array, or power it off"
         );
-        Ok(())
+        let mut failures = answers.into_iter().filter(|it| !matches!(it, Err(blockpool_array::Error::Silent)));
+        failures
+            .try_for_each(|it| it)
+            .with_context(|| format!("can't ask {name} through the array; run this again"))?;
+        for session in sessions {
+            on_array(self.array.mark_fenced(*session)).await.with_context(|| unmarked(name))?;
+        }
+        Ok(sessions.len())
     }
 
     /// Returns once nothing depends on the host, and its daemon has ended.
@@ -152,9 +162,16 @@ impl Operator {
         let entry = self.host(name).await?;
         let holdings = self.holdings().await?;
         ensure!(self.running(&entry).await?.is_empty(), "{name} is running; evacuate it first");
+        // A reopen or a delete takes a forgotten holder for gone (R28).
+        if let Some(disk) = self.list_disks().await?.iter().find(|disk| disk.only_on.contains(&entry.id)) {
+            let roll_call = self.call_roll(&[entry.id]).await?;
+            roll_call
+                .ensure_explained(&[entry.id])
+                .with_context(|| format!("{name} may still serve disk {}", disk.name))?;
+        }
         ensure!(self.etcd.retire(&entry).await?, "{name} has just started again; evacuate it first");
         // If this fails, `blockpool recover` will only name one host too many.
-        _ = timeout(ANSWER_WITHIN, self.notices.sign_out(name)).await;
+        _ = timeout(SIGNED_OUT_WITHIN, self.notices.sign_out(name)).await;
         match trust {
             Trust::Keep => {}
             Trust::Revoke if self.speaks_as(name, &holdings)? => notice(&format!(
@@ -183,4 +200,8 @@ impl Operator {
         running.dedup();
         Ok(running)
     }
+}
+
+fn unmarked(name: &str) -> String {
+    format!("can't mark the sessions of {name} on the array; run this again where the array can be reached")
 }

@@ -223,6 +223,13 @@ impl RollCall {
                 "{} still runs; reconnect it to etcd and the other hosts, or kill it to give its log up",
                 entry.name
             );
+        }
+        self.ensure_explained(holders)
+    }
+
+    /// Fails if one of them is silent, and nothing says why.
+    pub fn ensure_explained(&self, holders: &[Incarnation]) -> Result<()> {
+        for Called { entry, silence, .. } in &self.0 {
             ensure!(
                 !(*silence == Some(Silence::Unexplained) && holders.contains(&entry.id)),
                 "{0} doesn't answer, but may only be frozen or cut off, and has yet to be fenced; reconnect it, start its \

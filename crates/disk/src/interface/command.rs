@@ -42,6 +42,8 @@ pub enum Command {
     /// Has the disk give up its slack, for an array that is nearly full (D6). Gives `Done` once a closed disk has been
     /// cleaned, or once this host has begun to clean a disk that it owns. It doesn't move the disk.
     MakeRoom,
+    /// Gives `Done` once the host has taken in this head, which etcd has had. It needs neither etcd nor the array.
+    Learn(Box<Head>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -110,6 +110,12 @@ impl Peers {
         self.is_silent(host) || !self.is_member(host) || self.is_leaving(host)
     }
 
+    /// It answers heartbeats and is not about to stop, though it may be no member, as when it has lost only etcd.
+    pub fn can_mirror(&self, host: Incarnation) -> bool {
+        let is_there = self.is_member(host) || self.reports.contains_key(&host) && !self.is_gone(host);
+        is_there && !self.is_silent(host) && !self.is_leaving(host)
+    }
+
     pub fn is_leaving(&self, host: Incarnation) -> bool {
         self.members.get(&host).is_some_and(|member| member.leaving)
             || self.reports.get(&host).is_some_and(|report| report.is_leaving)
@@ -160,6 +166,8 @@ impl Peers {
         set.retain(|host| !self.is_failing(*host));
         let first = self.turn % set.len().max(1);
         set.rotate_left(first);
+        // These count as missing, so they come last.
+        set.extend(hold.iter().filter(|host| !self.is_member(**host) && self.can_mirror(**host)));
         let mut chosen = Vec::new();
         while chosen.len() < self.replicas {
             let rank = |host: Incarnation| {

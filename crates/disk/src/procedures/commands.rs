@@ -14,7 +14,7 @@ use crate::runtime::io::Backoff;
 use crate::runtime::signal::race;
 use crate::state::disk::{Aim, Disk, State};
 use crate::state::owner::Alteration;
-use blockpool_block::{AttachmentChange, Folder, FolderOp, Refusal};
+use blockpool_block::{AttachmentChange, Folder, FolderOp, HostId, Refusal};
 use blockpool_store::{Change, Description, Epoch, Position, View};
 use futures::channel::oneshot;
 use std::time::Duration;
@@ -55,6 +55,10 @@ pub(crate) async fn run(disk: &Disk, command: Command) -> Result<Outcome> {
         },
         Command::MakeRoom => tidy::make_room(disk).await,
         Command::Alter { change, seen } => alter(disk, change, seen).await,
+        Command::Learn(head) => {
+            disk.learn(&head);
+            Ok(*head)
+        }
         Command::Delete => delete(disk).await,
         Command::Reopen(accepted) => order(disk, Aim::Reopen(accepted)).await,
     };
@@ -112,12 +116,24 @@ async fn change_attachments(disk: &Disk, change: AttachmentChange, marks: MarkCh
         if let Some(owner) = head.owner().filter(|owner| *owner != disk.io.me)
             && let question = (Question::ChangeAttachments { change, marks, seen })
             && let Some(Answer::Changed(result)) = ask_patiently(disk, owner, head.epoch, question).await
-            && !matches!(*result, Err(CommandError::Waits(_)))
+            && match &*result {
+                // Without etcd the writer's host couldn't take the disk back.
+                Err(CommandError::Waits(Trouble::NoEtcd)) => leaves_writer_on(&head, change, owner.host),
+                Err(CommandError::Waits(_)) => false,
+                _ => true,
+            }
         {
             return result.inspect(|head| disk.learn(head));
         }
     }
     insist(disk, Aim::Attach { change, marks, seen }).await
+}
+
+/// Whether the change needs a new head, in which the same writer is on that host.
+fn leaves_writer_on(head: &Head, change: AttachmentChange, host: HostId) -> bool {
+    let before = head.attachments;
+    before.current.is_some_and(|current| current.host == host)
+        && before.after(change).is_ok_and(|after| after != before && after.current == before.current)
 }
 
 /// Fails if another host serves the disk.

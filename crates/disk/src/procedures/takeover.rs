@@ -313,7 +313,7 @@ async fn copy(disk: &Disk, head: &Head, next: &Head, log: Inheritance) -> Result
         Some(owner) if owner.stream.is_idle() => Some(Ok(())),
         Some(owner) if owner.stream.has_full_peer() => Some(Err(Trouble::Rescuing)),
         Some(_) => {
-            next.peers().iter().any(|it| disk.peers.borrow().is_failing(*it)).then_some(Err(Trouble::PeerFailed))
+            next.peers().iter().any(|it| !disk.peers.borrow().can_mirror(*it)).then_some(Err(Trouble::PeerFailed))
         }
     };
     let copied = loop {

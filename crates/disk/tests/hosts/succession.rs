@@ -67,6 +67,19 @@ fn the_only_peer_is_kept_while_it_lacks_only_etcd() {
     assert_eq!(rig.peer(disk), 1);
 }
 
+#[test]
+fn a_takeover_keeps_the_only_peer_although_that_lacks_etcd() {
+    let (mut rig, disk, client) = running(2, Rig::create_plain);
+    rig.faults.without_etcd = vec![1];
+    rig.set_members([0]);
+    rig.run(60);
+    let before = rig.head(disk);
+    rig.write(client, 0, 1);
+    rig.command(0, disk, Command::Drain).unwrap();
+    assert!(rig.head(disk) != before && rig.head(disk).peers() == before.peers());
+    rig.write(client, 1, 1);
+}
+
 fn alone() -> (Rig, DiskId, Client) {
     let (mut rig, disk, client) = running(2, Rig::create);
     rig.write(client, 0, 4);

@@ -10,6 +10,8 @@ scripts! {
     delete_without_etcd_takes_running_disk, [LoopDevices], Fixed;
     forced_reset_wipes_paused_hosts_vm, [], Fixed;
     idle_vms_volume_has_no_lock, [], Fixed;
+    pair_without_etcd_serves_deleted_disk, [Namespaces], Fixed;
+    forgotten_pair_without_array_serves_on, [Namespaces, Fuse], Fixed;
     forgotten_pair_serves_reopened_disk, [Namespaces], Fixed;
     old_vm_takes_new_token_by_name, [Qemu], Fixed;
     deactivation_on_target_strands_vm, [Qemu], Fixed;

@@ -24,7 +24,7 @@ scripts! {
     interrupted_clone_pins_template, [], Fixed;
     torn_batch_stops_cleaning_for_good, [], Fixed;
     destination_is_answered_without_peer, [], Fixed;
-    fence_passes_writing_host_on_slow_array, [Fuse], Open("the fence succeeded, although host-0's");
+    fence_passes_writing_host_on_slow_array, [Fuse], Fixed;
     lost_image_ruins_whole_plain_clone, [], Open("the volume has every block, but the disk");
     power_cut_in_checkpoint_fails_check, [Fuse], Fixed;
     old_array_frees_pruned_names, [], Fixed;

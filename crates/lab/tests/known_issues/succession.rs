@@ -16,5 +16,9 @@ scripts! {
     dead_lone_owner_advises_reopen, [], Fixed;
     short_pair_needs_reopen, [], Fixed;
     moved_write_through_disk_waits_for_etcd, [], Fixed;
+    migration_from_host_without_etcd_hangs_guest, [Namespaces], Fixed;
+    #[ignore = "takes a minute, and crates/disk has it in virtual time"]
+    first_write_drops_peer_without_etcd, [Namespaces], Fixed;
+    recovered_site_cannot_fence_forgotten_host, [], Fixed;
     reopen_waits_for_fence, [], Open("the reopen fails");
 }
