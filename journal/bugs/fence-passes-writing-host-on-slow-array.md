@@ -1,9 +1,11 @@
 # fence-passes-writing-host-on-slow-array
 
-**Found** by a model, as tester record. While the array is slow, `blockpool fence` succeeds for a host whose writer is alive and has a write in flight. A moment earlier it refused.
+**Found** by a model, as tester record. While the array was slow, `blockpool fence` succeeded for a host whose writer was alive and had a write in flight.
 
-**Cause,** at f518cb3a. `ensure_no_writer_answers` in crates/blockpool/src/commands/hosts.rs gives the whole exchange 2 s (`ANSWER_WITHIN`), although it takes many requests to the array.
-It refuses only on `StillWriting`. A time-out, or an error of the command's own mount, passes for a silent writer.
-`wait_for_answer` in crates/array/src/fencing/asking.rs takes care not to count a slow mount as silence, and the outer time-out undoes that.
+**Cause.** The command gave the whole exchange with the writer 2 s, and took a time-out or an error of its own mount for silence.
 
-**Open,** and untried. The script of this name shows it.
+**Fix.** It goes on only if the protocol itself finds the session fenced or its writer silent. A writer whose marks are missing or damaged can't answer, and counts as silent.
+
+**Test.** The script of this name.
+
+**Cost.** Fencing a host that is off takes the whole grace, of at least 2 s, and waits while the array hangs.

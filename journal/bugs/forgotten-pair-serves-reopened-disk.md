@@ -6,7 +6,7 @@ Found by a model, as tester flakes.
 
 **Cause.** The roll call left forgotten hosts out, and a reopen seals no holder.
 
-**Fix.** A forgotten holder is called through the array. If it answers there, or the call can't be made, it counts as only silent. A pair that reaches neither the others nor the array still can't be told from one that is gone.
+**Fix.** A forgotten holder is called through the array. If it answers there, or the call can't be made, it counts as only silent. A pair that reaches neither the others nor the array [can't be forgotten without a fence](forgotten-pair-without-array-serves-on.md).
 
 **Test.** [The script](../../crates/lab/tests/known_issues/forgotten-pair-serves-reopened-disk).
 

@@ -6,6 +6,7 @@ use blockpool_block::{BLOCK_BYTES, DiskId};
 use blockpool_disk::{Command, Reply, Request, Trouble};
 use blockpool_store::HomeOp;
 use blockpool_store::testing::MemoryArray;
+use std::time::Duration;
 
 /// A guest on host 0 has written every hundredth block, a hundred in all, and they are on the volume.
 struct Scene {
@@ -153,4 +154,27 @@ fn a_drain_notices_an_old_volume_although_half_of_its_blocks_have_been_written_a
     let drain = scene.rig.begin(0, scene.disk, Command::Drain);
     scene.rig.run(60);
     assert!(scene.rig.finished.get(&drain).is_none_or(Result::is_err));
+}
+
+/// A takeover can't wait for a folder that hangs, so it may rename the head of one that has gone back.
+#[test]
+fn a_new_head_in_an_old_folder_costs_no_write_once_the_right_folder_is_back() {
+    let mut rig = Rig::of(3);
+    let disk = rig.create();
+    let (client, old) = (rig.attach(0, disk), rig.array.fork());
+    rig.write(client, 0, 2);
+    rig.run(30);
+    rig.write(client, 2, 2);
+    let right = rig.array.fork();
+    rig.array.roll_back_to(&old);
+    rig.array_latency = Duration::from_secs(6);
+    let (before, client) = (rig.head(disk), rig.attach(1, disk));
+    rig.array_latency = Duration::from_millis(5);
+    assert!(rig.head(disk) != before && !rig.reads_within(30, client, 4));
+
+    rig.array.roll_back_to(&right);
+    rig.disconnect(client);
+    rig.reopen(disk);
+    let client = rig.attach(2, disk);
+    rig.assert_written(client, 0, 4);
 }

@@ -80,6 +80,16 @@ fn a_takeover_keeps_the_only_peer_although_that_lacks_etcd() {
     rig.write(client, 1, 1);
 }
 
+#[test]
+fn a_migration_leaves_the_disk_with_a_source_that_lacks_etcd() {
+    let (mut rig, disk, client) = running(3, Rig::create);
+    rig.faults.without_etcd = vec![0];
+    let attachment = rig.new_attachment(1);
+    let migration = rig.begin_change(1, disk, AttachmentChange::AttachIncoming { attachment, from: None });
+    rig.finish(migration).unwrap_err();
+    rig.write(client, 0, 4);
+}
+
 fn alone() -> (Rig, DiskId, Client) {
     let (mut rig, disk, client) = running(2, Rig::create);
     rig.write(client, 0, 4);

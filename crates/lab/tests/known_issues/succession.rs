@@ -16,9 +16,11 @@ scripts! {
     dead_lone_owner_advises_reopen, [], Fixed;
     short_pair_needs_reopen, [], Fixed;
     moved_write_through_disk_waits_for_etcd, [], Fixed;
+    #[ignore = "takes 45 s, and crates/disk has it in virtual time"]
     migration_from_host_without_etcd_hangs_guest, [Namespaces], Fixed;
     #[ignore = "takes a minute, and crates/disk has it in virtual time"]
     first_write_drops_peer_without_etcd, [Namespaces], Fixed;
     recovered_site_cannot_fence_forgotten_host, [], Fixed;
+    interrupted_revert_fails_running_vm, [], Fixed;
     reopen_waits_for_fence, [], Open("the reopen fails");
 }
