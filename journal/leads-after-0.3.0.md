@@ -6,12 +6,8 @@ The models that made and tested the fixes read these gaps in the code. None has 
 
 | Part | Lead |
 |---|---|
-| Forgotten hosts | An owner and its peer that are forgotten, and have lost the array too, don't stop a reopen |
 | Exports | One that has ended at a rescue could still be followed by an older one, if a taker can't list the folder, or stalls before its rename for the whole rescue and export. So could one of an adopted volume without fingerprints whose guest has just rewritten a block with the same bytes |
-| Old folders | A folder that loses only its last 10 s in a power cut goes unnoticed. One that has gone back and takes over 5 s for a read gets a new head |
 | Copies of the array | `recover` knows an old one only on a host that `init` or `join` has set up |
-| Lost segments | Only a drain mends a broken trail. A durable flush and then a move leave the disk waiting |
-| Frozen hosts | One that is frozen just after reading its fence mark can still send that write |
 | Imports | A raw disk that holds one container or compressed stream and only zeros besides is converted, unless it is named `.raw`. A writer that stalls for a whole import goes unnoticed |
 | Upgrades | A clone without a digest that the preview has upgraded is not served, and its release is unchecked. A slow copy of 0.2.0's array in which blocks were only overwritten passes |
 
@@ -19,6 +15,10 @@ The models that made and tested the fixes read these gaps in the code. None has 
 
 | Lead | Why |
 |---|---|
+| A folder that loses only its last 10 s in a power cut goes unnoticed | The array has then lost flushes that it answered, and no holder is left. Only etcd could tell, and no guest's flush may wait for that (P44) |
+| A folder that has gone back, and takes over 5 s for a read, gets a new head | Waiting would [hang guests](bugs/hung-files-stop-guest-at-takeover.md). The disk serves nothing old, and with the right folder a reopen loses nothing: `a_new_head_in_an_old_folder_…` in rollbacks.rs |
+| A host that is frozen just after reading its fence mark can still send that write | Any check can be followed by a freeze, so only the array could refuse the write, and a shared mount can't. It takes a false report that the host is off |
+| A peer that is paused while etcd is full never rejoins | Not there. On two real hosts the guest's writes went on as soon as the peer did, and the peer was a member again once etcd had room |
 | A second start takes and auto-resets the disks of a VM whose whole host is frozen or cut off, or whose daemon and watcher are both dead | Nothing tells that from a dead host, whose desktops must start with no fence. The old copy writes nothing afterwards |
 | Nothing locks a plain disk's volume while its daemon is down | Not tried. The lock guards against a QEMU that is started on the volume by mistake. It would need a process that outlives the service, for every kind of client |
 | `handover --to` has no guard if the source's daemon dies within a second of the source's first new write | The destination asks once a second. The command is the operator's word that the source has not run |
@@ -31,7 +31,6 @@ The models that made and tested the fixes read these gaps in the code. None has 
 
 - A drain that is stuck on a rotten block of a segment advises a reopen, which names the damage and mends nothing.
 - `status` doesn't show how much of a volume is unchecked. `disk check` does, but doesn't check manifests.
-- A peer that is paused while etcd is full never rejoins.
 
 ## Plain volumes: no fix
 
