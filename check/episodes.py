@@ -1832,10 +1832,8 @@ def _restore_etcd(rig, is_raised, in_a_power_cut):
         for words in [("disk", "create", "late", "--size", "1MiB", "--reuse-name"), ("image", "delete", "silver")]:
             rig.observe([P.RESTORED_ETCD], not lab.attempt(*words, limit=15)[0], f"`{' '.join(words)}` succeeded, although etcd lacks a clone")
         rig.observe([P.RESTORED_ETCD], not rig.ask("gone", lab.hosts[0], [(wire.READ, 0, BLOCK)], limit=4), "a deleted disk is served")
-        if lab.attempt("disk", "create", "new", "--size", "1MiB", limit=15)[0]:
-            problems = lab.status().get("problems")
-            rig.observe([P.RESTORED_ETCD], re.search(r"\blate\b", str(problems)), f"etcd is accepted, and `status` doesn't miss a clone: {problems}")
-            lab.attempt("disk", "delete", "new", limit=15)
+        for words in [("disk", "create", "new", "--size", "1MiB"), ("disk", "list")]:
+            rig.observe([P.RESTORED_ETCD], not lab.attempt(*words, limit=15)[0], f"`{' '.join(words)}` accepts the restored etcd")
         if in_a_power_cut:
             lab.stop_waiting()
             lab.power_off(*lab.hosts)

@@ -144,7 +144,7 @@ impl Config {
         gate.consult(registers::on_array(self.array.clone()));
         if let Some(managed) = &self.etcd.managed {
             gate.revoke(managed.revoked().unwrap_or_default());
-            gate.note_issued(managed.issued().unwrap_or_default().into_iter().chain(credentials.serial()));
+            gate.note_issued(managed.issued_serials().into_iter().chain(credentials.serial()));
             gate.consult(registers::on_own_disk(managed.clone()));
             gate.demand_record();
         }

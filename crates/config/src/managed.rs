@@ -1,5 +1,6 @@
 //! What a host keeps on its own disk where blockpool runs etcd and the authority, as `blockpool init` sets it up.
 
+use blockpool_cluster::etcd::Holding;
 use blockpool_cluster::tls::{PUBLIC, SECRET, Secret, Serial, TlsError, write_file};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,7 @@ const SEAT_LOCK: &str = "seat.lock";
 const ISSUED: &str = "issued.json";
 const MOVED_TO: &str = "moved-to.json";
 const REVOKED: &str = "revoked.json";
+const SUPERSEDED: &str = "superseded.json";
 const TRACE: &str = "trace.json";
 const VAULT_SECRET: &str = "vault-secret.json";
 
@@ -114,12 +116,27 @@ impl Managed {
     }
 
     /// The certificates that this host has seen on record, so that it knows the others without etcd and the array.
-    pub fn issued(&self) -> Result<BTreeSet<Serial>, TlsError> {
+    pub fn issued(&self) -> Result<BTreeSet<Holding>, TlsError> {
         Ok(self.read(ISSUED)?.unwrap_or_default())
     }
 
-    pub fn set_issued(&self, issued: &BTreeSet<Serial>) -> Result<(), TlsError> {
-        self.write(ISSUED, issued, PUBLIC)
+    /// Replaces a damaged list, since etcd and the array have theirs.
+    pub fn add_issued(&self, holdings: &BTreeSet<Holding>) -> Result<(), TlsError> {
+        let saved = self.issued().unwrap_or_default();
+        if holdings.is_subset(&saved) { Ok(()) } else { self.write(ISSUED, &(&saved | holdings), PUBLIC) }
+    }
+
+    pub(crate) fn issued_serials(&self) -> BTreeSet<Serial> {
+        self.issued().into_iter().flatten().map(|holding| holding.serial).collect()
+    }
+
+    /// The certificates that the array had on record when `init` made a new authority on this machine.
+    pub fn superseded(&self) -> Result<Vec<Holding>, TlsError> {
+        Ok(self.read(SUPERSEDED)?.unwrap_or_default())
+    }
+
+    pub fn set_superseded(&self, holdings: &[Holding]) -> Result<(), TlsError> {
+        self.write(SUPERSEDED, &holdings, PUBLIC)
     }
 
     /// With the address that its member has taken since the machine gave up the configured one, if it has.

@@ -24,10 +24,7 @@ async fn read_array(array: Array) -> Option<Records> {
 pub fn on_own_disk(managed: Managed) -> Register {
     Register::new(move || {
         let managed = managed.clone();
-        let read = move || Records {
-            issued: managed.issued().unwrap_or_default(),
-            revoked: managed.revoked().unwrap_or_default(),
-        };
+        let read = move || Records { issued: managed.issued_serials(), revoked: managed.revoked().unwrap_or_default() };
         async { tokio::task::spawn_blocking(read).await.unwrap_or_default() }
     })
 }

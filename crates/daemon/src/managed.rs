@@ -10,11 +10,12 @@ use tokio::time::sleep;
 const READ_ENDPOINTS_EVERY: Duration = Duration::from_secs(1);
 /// Each look costs the array a listing, and every host looks.
 const REMOVE_INVITATIONS_EVERY: Duration = Duration::from_secs(60);
+const MERGE_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 pub fn start_chores(config: &Config, etcd: &Etcd) {
     if let Some((managed, vault)) = config.vault() {
         tokio::spawn(follow_endpoints(managed.clone(), etcd.clone()));
-        tokio::spawn(save_first_certificates(managed.clone(), etcd.clone()));
+        tokio::spawn(merge_certificates(managed.clone(), etcd.clone()));
         tokio::spawn(remove_expired_invitations(vault));
     }
 }
@@ -29,14 +30,20 @@ async fn follow_endpoints(managed: Managed, etcd: Etcd) {
     }
 }
 
-/// After an upgrade, `blockpool-etcd` may still run a version that saves none. Commands need them while the array is down.
-async fn save_first_certificates(managed: Managed, etcd: Etcd) {
-    let Ok(holdings) = etcd.certificates().await else { return };
-    tokio::task::spawn_blocking(move || {
-        if managed.issued().is_ok_and(|saved| saved.is_empty()) {
-            _ = managed.set_issued(&holdings.into_iter().map(|holding| holding.serial).collect());
+/// etcd's list may have been lost. And after an upgrade, `blockpool-etcd` may still run a version that saves none.
+async fn merge_certificates(managed: Managed, etcd: Etcd) {
+    let merge = async || {
+        let (listed, managed) = (etcd.certificates().await?, managed.clone());
+        let save = move || managed.add_issued(&listed).and_then(|()| Ok(&managed.issued()? - &listed));
+        for lacking in tokio::task::spawn_blocking(save).await?? {
+            etcd.record_certificate(&lacking.serial, &lacking.holder).await?;
         }
-    });
+        anyhow::Ok(())
+    };
+    while let Err(error) = merge().await {
+        tracing::debug!(%error, "can't compare the issued certificates with etcd's");
+        sleep(MERGE_AGAIN_AFTER).await;
+    }
 }
 
 async fn remove_expired_invitations(vault: Vault) {

@@ -5,6 +5,7 @@ use anyhow::{Context, Result, ensure};
 use blockpool_cluster::etcd::{Holding, HostEntry};
 use blockpool_cluster::links::HostClient;
 use blockpool_cluster::tls::Serial;
+use blockpool_config::Managed;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -33,6 +34,14 @@ impl Operator {
             .await
             .context("can't record the certificate on the array")?;
         Ok(self.etcd.record_certificate(serial, holder).await?)
+    }
+
+    /// For those of an authority that has been replaced.
+    pub async fn drop_former_certificates(&self, holdings: &[Holding]) -> Result<()> {
+        for Holding { serial, holder } in holdings {
+            on_array(self.notices.withdraw_certificate(serial, holder)).await?;
+        }
+        Ok(())
     }
 
     pub async fn list_certificates(&self) -> Result<Vec<CertificateRow>> {
@@ -73,6 +82,14 @@ impl Operator {
                 );
             }
             ensure!(*serial != self.credentials.serial()?, "this command uses that certificate; run it on a host");
+        }
+        for member in self.etcd.census().await?.members.iter().filter(|member| member.domain.is_some()) {
+            let Some(port) = Managed::port_of(&member.peer_url) else { continue };
+            ensure!(
+                self.credentials.certificate_at(port).await.is_none_or(|in_use| !serials.contains(&in_use)),
+                "the member of etcd at {} still uses that certificate; run `systemctl restart blockpool-etcd` there first",
+                port.ip()
+            );
         }
         self.revoke_certificates(serials).await
     }
@@ -131,7 +148,9 @@ impl Operator {
     /// An array that is down must not keep a stolen key valid. It knows more than etcd only after a recovery.
     pub(super) async fn holdings(&self) -> Result<BTreeSet<Holding>> {
         let kept = or_etcd_alone(on_array(self.notices.certificates()).await, "certificates");
-        Ok(self.etcd.certificates().await?.into_iter().chain(kept.iter().filter_map(|it| Holding::parse(it))).collect())
+        let kept = kept.iter().filter_map(|it| Holding::parse(it));
+        let saved = self.managed.iter().flat_map(Managed::issued).flatten();
+        Ok(self.etcd.certificates().await?.into_iter().chain(kept).chain(saved).collect())
     }
 }
 

@@ -8,6 +8,7 @@ use crate::commands::{Consent, Operator, init_array, recover};
 use anyhow::{Result, ensure};
 use blockpool_array::Array;
 use blockpool_array::notices::Notices;
+use blockpool_cluster::etcd::Holding;
 use blockpool_cluster::tls::{Authority, Secret, Vault};
 use blockpool_config::{Config, Managed, RedoConfig, Seat};
 use blockpool_disk::MAX_REPLICAS;
@@ -31,7 +32,9 @@ pub async fn init(address: IpAddr, replicas: Option<usize>, recovers: bool, opti
         init_array(&config, false).await?;
     }
     let name = &config.host()?.name;
-    Operator::connect(&config).await?.record_certificate(&config.credentials()?.serial()?, name).await?;
+    let operator = Operator::connect(&config).await?;
+    operator.drop_former_certificates(&machine.managed.superseded()?).await?;
+    operator.record_certificate(&config.credentials()?.serial()?, name).await?;
     services::start(services::DAEMON)?;
     let command = invite(&config, parse_validity(USUAL_VALIDITY)?).await?;
     Ok(format!("{name} is running. On each other host, within {USUAL_VALIDITY}, run:\n\n{command}"))
@@ -55,8 +58,14 @@ async fn set_up(machine: &Machine, replicas: Option<usize>, recovers: bool, opti
          good, add --recover"
     );
     ensure!(is_marked || !recovers, "there is no array's marker here, so nothing to recover; check the mount");
-    if let (Some(former), None) = (former, replicas) {
-        match Notices::new(array, former).replicas().await?.filter(|kept| (1..=MAX_REPLICAS).contains(kept)) {
+    let notices = former.map(|former| Notices::new(array, former));
+    let records = match &notices {
+        Some(notices) => notices.certificates().await?,
+        None => Vec::new(),
+    };
+    machine.managed.set_superseded(&Vec::from_iter(records.iter().filter_map(|record| Holding::parse(record))))?;
+    if let (Some(notices), None) = (notices, replicas) {
+        match notices.replicas().await?.filter(|kept| (1..=MAX_REPLICAS).contains(kept)) {
             Some(kept) => config.replicas = kept,
             None => eprintln!(
                 "blockpool: this array doesn't say which N its site had, so N is 1; docs/operations.md, Sizing, says \

@@ -85,7 +85,7 @@ async fn set_up(
     authority: &Authority,
     options: &HostOptions,
 ) -> Result<(Config, Etcd)> {
-    let config = machine.plan(options, cluster).await?;
+    let mut config = machine.plan(options, cluster).await?;
     let host = config.host()?;
     let issued = machine.issue_certificate(authority, &host.name)?;
     let enter = async {
@@ -99,6 +99,9 @@ async fn set_up(
     }
     let etcd = entered?;
     etcd.record_certificate(&issued.serial()?, &host.name).await?;
+    // It may have changed since the token was made.
+    config.replicas = etcd.replicas().await?.unwrap_or(config.replicas);
+    machine.managed.set_superseded(&[])?;
     machine.write(&config, cluster, authority, &issued, &Seat::None)?;
     Ok((config, etcd))
 }

@@ -4,10 +4,11 @@ use super::client::{GETS_PER_TXN, put};
 use super::{Etcd, EtcdError, keys};
 use crate::tls::Serial;
 use etcd_client::KeyValue;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 /// A certificate that was issued for a name, or that a host of that name has used.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Holding {
     pub holder: String,
     pub serial: Serial,

@@ -1,6 +1,6 @@
 //! etcd's own members, where blockpool manages them. None of this depends on the identity of etcd's keys.
 
-use super::certificates::{holdings, serials};
+use super::certificates::{Holding, holdings, serials};
 use super::client::{count_all, decode, get, get_all, send};
 use super::endpoints::{Endpoints, ONE_ROUND, Patience};
 use super::registry::{HostEntry, host_id};
@@ -102,9 +102,9 @@ impl Quorum {
     }
 
     /// The certificates that are on record.
-    pub async fn issued(&self) -> Result<Vec<Serial>, EtcdError> {
+    pub async fn issued(&self) -> Result<BTreeSet<Holding>, EtcdError> {
         let read = |client| async move { send(&client, Txn::new().and_then([get_all(keys::CERTIFICATES)])).await };
-        Ok(holdings(self.0.call(ONE_ROUND, read).await?.all(0)).into_iter().map(|it| it.serial).collect())
+        Ok(holdings(self.0.call(ONE_ROUND, read).await?.all(0)))
     }
 
     /// Gives its id, and all members.

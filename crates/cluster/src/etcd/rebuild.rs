@@ -97,6 +97,11 @@ impl Rebuild {
         self.write_all(&Vec::from_iter(hosts.iter().map(|it| put(&keys::host(it.id.host), encode(it))))).await
     }
 
+    /// With none, the first daemon to start sets N.
+    pub async fn add_replicas(&self, replicas: Option<usize>) -> Result<(), EtcdError> {
+        self.write_all(replicas.map(|it| put(keys::REPLICAS, encode(&it))).as_slice()).await
+    }
+
     async fn write_all(&self, puts: &[TxnOp]) -> Result<(), EtcdError> {
         for puts in puts.chunks(GETS_PER_TXN) {
             self.write(puts.to_vec()).await?;

@@ -57,10 +57,6 @@ impl Gate {
         self.lists().issued.extend(serials);
     }
 
-    pub fn issued(&self) -> BTreeSet<Serial> {
-        self.lists().issued.clone()
-    }
-
     /// Reads the registers until one knows the other end's certificate, unless this process does. A read that is late
     /// still counts for the next connection.
     pub(crate) async fn look_up(&self, stream: &TlsStream<TcpStream>) {

@@ -14,6 +14,7 @@ mod scout;
 use crate::process::tell_systemd;
 use anyhow::{Context, Result, anyhow, bail};
 use blockpool_cluster::etcd::{Census, EtcdError, EtcdMember, Quorum, VOTERS, member_name};
+use blockpool_cluster::tls::Serial;
 use blockpool_config::{Config, Managed, Seat};
 use member::Member;
 use place::{Place, is_of_this_machine};
@@ -44,6 +45,7 @@ const MOVES_WITHIN: Duration = Duration::from_secs(30);
 struct Keeper<'a> {
     config: &'a Config,
     name: &'a str,
+    certificate: Serial,
     place: Place,
     quorum: Quorum,
     seat: Seat,
@@ -71,6 +73,7 @@ pub async fn run(config: &Config, managed: &Managed) -> Result<()> {
     let mut keeper = Keeper {
         config,
         name: &config.host()?.name,
+        certificate: credentials.serial()?,
         place: Place::load(managed, &credentials)?,
         quorum: Quorum::new(endpoints, &credentials),
         seat: managed.seat()?,
@@ -97,7 +100,7 @@ pub async fn run(config: &Config, managed: &Managed) -> Result<()> {
 impl Keeper<'_> {
     async fn keep(&mut self) {
         let mut last_failure = None;
-        loop {
+        while !self.needs_restart() {
             let failure = self.round().await.err().map(|error| format!("{error:#}"));
             if let Some(text) = &failure {
                 if failure != last_failure {
@@ -126,7 +129,13 @@ impl Keeper<'_> {
 
     async fn step(&mut self) -> Result<()> {
         let census = match self.census().await {
-            Err(EtcdError::Revoked) if self.seat != Seat::None => return self.take(Seat::None).await,
+            Err(error @ EtcdError::Revoked) => {
+                self.place.credentials.gate.revoke([self.certificate.clone()]);
+                if self.seat != Seat::None && !self.needs_restart() {
+                    self.take(Seat::None).await?;
+                }
+                bail!(error)
+            }
             census => census?,
         };
         if plan::is_outdated(&self.seat, &census) {
@@ -140,7 +149,9 @@ impl Keeper<'_> {
         if self.is_member_broken() {
             return self.resign(&census).await;
         }
-        match plan::next_step(&self.seat, &census, &self.managed().peer_url()) {
+        // An address that this machine has given up may be another's by now.
+        let has_place = self.seat != Seat::None || !self.place.is_gone();
+        match plan::next_step(&self.seat, &census, has_place.then(|| self.managed().peer_url()).as_deref()) {
             Step::Take(seat) => self.take(seat).await?,
             Step::Apply if Instant::now() < self.may_apply_at => sleep(SHORT_REST).await,
             Step::Apply => self.apply(&census).await?,
@@ -151,6 +162,13 @@ impl Keeper<'_> {
             Step::Rest => timeout(SHORT_REST, self.quorum.until_revocation(&census)).await.unwrap_or(Ok(()))?,
         }
         Ok(())
+    }
+
+    /// The certificate that it started with is revoked, and the host has been given another since.
+    fn needs_restart(&self) -> bool {
+        let on_disk = || self.config.credentials().and_then(|credentials| credentials.serial());
+        self.place.credentials.gate.revoked().contains(&self.certificate)
+            && on_disk().is_ok_and(|serial| serial != self.certificate)
     }
 
     fn managed(&self) -> &Managed {
@@ -211,9 +229,8 @@ impl Keeper<'_> {
 
     async fn resign(&mut self, census: &Census) -> Result<()> {
         tracing::warn!("this host's member of etcd keeps ending, and is replaced");
-        let own = self.managed().peer_url();
         // This comes first, since a host whose disk is full can't save its seat.
-        if let Some(member) = census.members.iter().find(|member| member.peer_url == own) {
+        if let Some(member) = census.members.iter().find(|member| Some(member.id) == plan::member_id(&self.seat)) {
             self.quorum.remove(member.id).await?;
             if member.is_learner {
                 member::discard_data(self.managed());
@@ -231,17 +248,16 @@ impl Keeper<'_> {
     async fn save(&mut self, census: &Census) -> Result<()> {
         let gate = &self.place.credentials.gate;
         gate.revoke(census.revoked.iter().cloned());
-        let certificates = Some((census.cluster_id, census.certificates));
-        if self.certificates_read != certificates {
-            gate.note_issued(self.quorum.issued().await?);
-            self.certificates_read = certificates;
-        }
-        let (revoked, issued) = (gate.revoked(), gate.issued());
+        let revoked = gate.revoked();
         if self.managed().revoked().ok().as_ref() != Some(&revoked) {
             self.managed().set_revoked(&revoked)?;
         }
-        if self.managed().issued().ok().as_ref() != Some(&issued) {
-            self.managed().set_issued(&issued)?;
+        let certificates = Some((census.cluster_id, census.certificates));
+        if self.certificates_read != certificates {
+            let issued = self.quorum.issued().await?;
+            gate.note_issued(issued.iter().map(|holding| holding.serial.clone()));
+            self.managed().add_issued(&issued)?;
+            self.certificates_read = certificates;
         }
         self.save_endpoints(census)
     }

@@ -28,6 +28,13 @@ pub fn cluster_id(seat: &Seat) -> Option<u64> {
     }
 }
 
+pub fn member_id(seat: &Seat) -> Option<u64> {
+    match *seat {
+        Seat::Learning { member_id, .. } | Seat::Voting { member_id, .. } => Some(member_id),
+        Seat::None | Seat::Founding { .. } => None,
+    }
+}
+
 /// A member whose data is from the time when it was alone is a quorum by itself. Any other census needs two voters,
 /// which are most of them. So a lone voter unseats this host only if it has the record that the host was forgotten.
 pub fn is_outdated(seat: &Seat, census: &Census) -> bool {
@@ -51,8 +58,8 @@ fn surplus_voter(census: &Census) -> Option<u64> {
     crowded.or(census.voters().map(|voter| voter.id).max()).filter(|_| census.voters().count() > VOTERS)
 }
 
-pub fn next_step(seat: &Seat, census: &Census, peer_url: &str) -> Step {
-    let here = census.members.iter().find(|member| member.peer_url == peer_url);
+pub fn next_step(seat: &Seat, census: &Census, peer_url: Option<&str>) -> Step {
+    let here = census.members.iter().find(|member| Some(member.peer_url.as_str()) == peer_url);
     let is_wanted = is_wanted(census);
     match (seat, here) {
         // That member's log is lost, or its host was killed before it could note the seat.
@@ -83,7 +90,7 @@ mod tests {
     const VOTING: Seat = Seat::Voting { cluster_id: 1, member_id: ME };
 
     fn step(seat: &Seat, voters: &[u64], learner: Option<u64>, is_host_known: bool) -> Step {
-        next_step(seat, &census(voters, learner, is_host_known), "9")
+        next_step(seat, &census(voters, learner, is_host_known), Some("9"))
     }
 
     fn census(voters: &[u64], learner: Option<u64>, is_host_known: bool) -> Census {
@@ -120,7 +127,7 @@ mod tests {
         let step = |seat, voters: &[u64], learner, domains: &str| {
             let mut census = census(voters, learner, true);
             census.members.iter_mut().zip(domains.chars()).for_each(|(it, domain)| it.domain = Some(domain.into()));
-            next_step(&seat, &census, "9")
+            next_step(&seat, &census, Some("9"))
         };
         assert_eq!(step(Seat::None, &[1, 2, 3], None, "aab"), Step::Apply);
         assert_eq!(step(LEARNING, &[1, 2, 3], Some(ME), "aabc"), Step::Promote(ME));

@@ -30,4 +30,11 @@ scripts! {
     hung_etcd_member_passes_for_healthy, [Namespaces, LoopDevices], Fixed;
     earlier_token_ends_join_too_soon, [Namespaces], Fixed;
     revived_etcd_advises_reopen, [Namespaces], Fixed;
+    revoking_old_certificates_ends_etcd, [Namespaces], Fixed;
+    moved_spare_removes_anothers_member, [Namespaces], Fixed;
+    earlier_token_strands_host_after_new_n, [Namespaces], Fixed;
+    learner_keeps_outdated_members, [Namespaces], Fixed;
+    former_authoritys_certificates_are_valid, [Namespaces], Fixed;
+    restored_array_hides_valid_certificate, [Namespaces], Fixed;
+    mistaken_n_starts_first_after_recovery, [], Fixed;
 }

@@ -139,8 +139,12 @@ fn a_copy_does_not_get_a_deleted_disk_served() {
     cluster.kill_all_hosts().unwrap();
     put_copy_back_unnoticed(&cluster);
     cluster.start_all_hosts().unwrap();
-    assert!(!tool("timeout").args(["3", "nbdcopy", &cluster.uri(1, "vm"), "null:"]).start().finish().status.success());
-    cluster.ok("disk delete vm");
+    // It waits for its folder, and so does a reader, until the name is deleted again.
+    let mut reader = tool("nbdcopy").args([&cluster.uri(1, "vm"), "null:"]).start();
+    wait_until("the read has ended or waits", || !reader.is_running() || cluster.disk("vm")["state"] == "waiting");
+    assert!(reader.is_running() || !reader.finish().status.success());
+    drop(reader);
+    wait_until("the reader has left", || cluster.command(&["disk", "delete", "vm"]).start().finish().status.success());
 }
 
 #[test]
