@@ -106,7 +106,8 @@ pub struct Tracer {
     pub notices: Notices,
     pub name: String,
     pub managed: Option<Managed>,
-    pub turn: Arc<tokio::sync::Mutex<()>>,
+    /// With the last trace of this run.
+    pub turn: Arc<tokio::sync::Mutex<Option<u64>>>,
 }
 
 impl Tracer {
@@ -123,10 +124,15 @@ impl Tracer {
 
     async fn leave_trace(&self) {
         let Some(managed) = self.managed.clone() else { return };
-        let _turn = self.turn.lock().await;
+        let mut last = self.turn.lock().await;
         let leave = async {
+            if let Some(last) = *last {
+                // A new trace would make an older copy pass for the array.
+                anyhow::ensure!(self.notices.has_trace(last).await?, "the array has gone back");
+            }
             let trace = self.notices.leave_trace(&self.name).await?;
             tokio::task::spawn_blocking(move || managed.set_trace(trace)).await??;
+            *last = Some(trace);
             anyhow::Ok(self.notices.remove_earlier_traces(&self.name, trace).await?)
         };
         if let Err(error) = leave.await {

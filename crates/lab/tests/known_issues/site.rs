@@ -37,4 +37,6 @@ scripts! {
     former_authoritys_certificates_are_valid, [Namespaces], Fixed;
     restored_array_hides_valid_certificate, [Namespaces], Fixed;
     mistaken_n_starts_first_after_recovery, [], Fixed;
+    second_recovery_forgets_stuck_daemons, [], Fixed;
+    running_daemon_blesses_older_array, [Namespaces], Fixed;
 }
