@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// For each listener.
 const MAX_EXCHANGES: usize = 512;
@@ -49,7 +49,15 @@ impl Address for tokio::net::unix::SocketAddr {
 
 /// What a caller has sent so far. Its exchange tells the acceptor.
 #[derive(Clone, Default)]
-pub struct Heard(Arc<(Mutex<Said>, Mutex<Lookup>)>);
+pub struct Heard(Arc<Dialogue>);
+
+#[derive(Default)]
+struct Dialogue {
+    said: Mutex<Said>,
+    lookup: Mutex<Lookup>,
+    /// What it has taken to find exports. A listing asks for each one in a single exchange.
+    hosts_time: Mutex<Duration>,
+}
 
 /// The first export that a caller names. The time that the host takes to find it is not held against the caller.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -82,11 +90,25 @@ impl Heard {
         Ok(())
     }
 
-    pub async fn while_looking_up<T>(&self, lookup: impl Future<Output = T>) -> T {
+    pub async fn while_looking_up<T, E>(&self, lookup: impl Future<Output = Result<T, E>>) -> Result<T, E> {
         self.advance(Lookup::NotAsked, Lookup::UnderWay);
-        let found = lookup.await;
+        let began = Instant::now();
+        let found = lookup.await.inspect(|_| *self.hosts_time() += began.elapsed());
         self.advance(Lookup::UnderWay, Lookup::Ended(Instant::now()));
         found
+    }
+
+    /// Ends once the caller has had so long, not counting the host's own time.
+    async fn has_had(&self, time_limit: Duration) {
+        let began = Instant::now();
+        while Instant::now() < began + time_limit + *self.hosts_time() {
+            let deadline = began + time_limit + *self.hosts_time();
+            sleep_until(deadline).await;
+        }
+    }
+
+    fn hosts_time(&self) -> MutexGuard<'_, Duration> {
+        self.0.hosts_time.lock().expect("not poisoned")
     }
 
     fn advance(&self, from: Lookup, to: Lookup) {
@@ -97,11 +119,11 @@ impl Heard {
     }
 
     fn said(&self) -> MutexGuard<'_, Said> {
-        self.0.0.lock().expect("not poisoned")
+        self.0.said.lock().expect("not poisoned")
     }
 
     fn lookup(&self) -> MutexGuard<'_, Lookup> {
-        self.0.1.lock().expect("not poisoned")
+        self.0.lookup.lock().expect("not poisoned")
     }
 }
 
@@ -177,10 +199,14 @@ pub async fn accept_forever<S, A: Address, Accept, Exchange>(
         }
         let place = places.clone().acquire_owned().await.expect("the semaphore is never closed");
         // Without the box, the task would have room for the exchange several times over.
-        let exchange = timeout(time_limit, Box::pin(exchange(socket, heard.clone())));
-        let known = known.clone();
+        let exchange = Box::pin(exchange(socket, heard.clone()));
+        let (known, caller) = (known.clone(), heard.clone());
         let task = tokio::spawn(async move {
-            match exchange.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            let ended = tokio::select! {
+                ended = exchange => ended,
+                () = caller.has_had(time_limit) => Err(io::ErrorKind::TimedOut.into()),
+            };
+            match ended {
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => tracing::warn!(?from, %error, "refused"),
                 Err(error) => tracing::debug!(?from, %error, "a caller failed or left"),
                 Ok(()) => {
@@ -228,6 +254,26 @@ fn who_gives_way(callers: &[(Option<IpAddr>, bool)]) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use futures::FutureExt;
+
+    /// How many lookups of a second each fit into an exchange of a minute.
+    async fn lookups_allowed(found: Result<(), ()>) -> usize {
+        let (heard, mut count) = (Heard::default(), 0);
+        let list = async {
+            while count < 100 {
+                _ = heard.while_looking_up(sleep(Duration::from_secs(1)).map(|()| found)).await;
+                count += 1;
+            }
+            std::future::pending().await
+        };
+        tokio::select! { biased; () = list => {}, () = heard.has_had(Duration::from_secs(60)) => {} }
+        count
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_time_for_exports_that_exist_is_not_held_against_a_caller() {
+        assert_eq!((lookups_allowed(Ok(())).await, lookups_allowed(Err(())).await), (100, 60));
+    }
 
     fn caller(machine: u32, has_spoken: bool) -> (Option<IpAddr>, bool) {
         (Some(IpAddr::V4(machine.into())), has_spoken)

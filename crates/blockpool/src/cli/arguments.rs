@@ -42,7 +42,7 @@ pub enum Command {
     Writer,
     /// Show hosts, hit rates, dirty data, and whatever needs attention
     ///
-    /// Exits with 0 if all is well, 1 for a warning, 2 if some disk can't be used, and 3 if it can't tell.
+    /// Exits with 0 if all is well, 1 for a warning, 2 if some disk can't be used or soon won't be, and 3 if it can't tell.
     Status {
         /// Keep it live, with hit rates since the last refresh
         #[arg(long)]
@@ -104,6 +104,7 @@ pub enum Command {
     /// What Proxmox VE's storage plug-in calls
     #[command(subcommand, hide = true)]
     Proxmox(crate::proxmox::Command),
+    /// Make, list and revoke certificates
     #[command(subcommand)]
     Ca(super::certificates::CaCommand),
     /// Write the manual pages into a folder
@@ -161,7 +162,7 @@ pub enum ClusterCommand {
     },
     /// Vouch that a dead host can't write to the array any more
     ///
-    /// Where the array can't be fenced, a dead host's disks are served, but can't be drained without this or a
+    /// Where the array can't be fenced, a dead host's plain disks are served, but can't be drained without this or a
     /// fence agent's report. If the host has started again since, this speaks only of its earlier runs.
     Fence {
         /// The host's name
@@ -254,7 +255,8 @@ pub enum ImageCommand {
     /// Give an image an index, or repair the one that it has
     ///
     /// An index lists the fingerprints of the image's blocks. With it, hosts don't read from the array what they hold
-    /// under another name, and notice if the image's volume changes. The image may be in use.
+    /// under another name, and notice if the image's volume changes. On files and LUNs, only an image with one is served.
+    /// The image may be in use.
     Index {
         /// The image's name
         name: String,
@@ -468,8 +470,8 @@ pub enum DiskCommand {
     },
     /// Make a disk from a snapshot of the array's folder
     ///
-    /// The disk is as after a power cut at the snapshot's instant, and has the settings that it had then. If its image
-    /// is gone, that is restored too. The snapshot is only read, and a name that is in use is refused.
+    /// The disk is as after a power cut at the snapshot's instant, and has the settings that it had then, but for
+    /// auto-reset. If its image is gone, that is restored too. The snapshot is only read, and a name that is in use is refused.
     #[command(mut_arg("from", |from| from.required(true)))]
     Restore {
         /// The disk's name in the snapshot
@@ -509,7 +511,7 @@ pub enum DiskCommand {
         #[arg(long)]
         force: bool,
     },
-    /// Discard all that layered disks have written, and take them back to their image or on to another
+    /// Discard all that layered disks have written, and take clones back to their image, or any on to another
     ///
     /// The disks keep their names, switches and snapshots, and never shrink. One that is attached is refused, and the
     /// others are still reset. With --to, an attached disk that has auto-reset gets the image once its VM has shut down.
@@ -559,7 +561,7 @@ pub enum DiskCommand {
     /// Drain a disk, forget it, and leave a raw volume that holds all of it; refused while it is attached
     ///
     /// A plain disk's volume is read through and checked first. A layered disk is copied into a new volume, which takes
-    /// as much room on the array as the whole disk.
+    /// as much room on the array as its data.
     Release {
         /// The disk's name
         name: String,

@@ -89,7 +89,9 @@ impl Operator {
         let name = options.name.as_deref().map(str::parse).transpose().map_err(|why| anyhow!("bad --as: {why}"))?;
         let (record, host) = tokio::try_join!(self.disk(disk), self.host(&options.host))?;
         ensure!(!host.retired, "{} has been forgotten; start its daemon, or choose another host", host.name);
-        let socket = host.nbd_socket.with_context(|| format!("{} runs an older version; upgrade it", host.name))?;
+        let socket = host.nbd_socket.with_context(|| {
+            format!("the daemon of {} has not joined since the last recovery or upgrade; start it", host.name)
+        })?;
         let source = match &options.mode {
             AttachMode::Incoming { from: Some(source) } => Some(self.host(source).await?.id.host),
             _ => None,

@@ -14,7 +14,7 @@ use crate::metrics::RequestStats;
 use blockpool_block::{BLOCK_BYTES, Time};
 use blockpool_disk::{self as disk, Aspect, ConnectionId, Reply, RequestId};
 use blockpool_host::Input;
-use blockpool_nbd::{Command, Errno, ExportInfo, ProtocolError, ReplyStyle, Request};
+use blockpool_nbd::{Command, Errno, ExportInfo, ProtocolError, Refusal, ReplyStyle, Request};
 use slab::Slab;
 use std::borrow::Cow;
 use std::collections::VecDeque;
@@ -100,8 +100,8 @@ enum Step {
         rest: Piece,
         data: Vec<u8>,
     },
-    /// The payload of a refused write.
-    Skip(usize),
+    /// What is left of a refused request's payload, and its cookie. A client expects no reply before it has sent all.
+    Skip(usize, u64, Refusal),
     Goodbye,
 }
 
@@ -197,7 +197,7 @@ impl Transmission {
             Step::Begin(request, _) => request.payload_bytes(),
             Step::Write(rest) => rest.length as usize,
             Step::Payload { rest, .. } => self.awaited_payload_bytes() + rest.length as usize,
-            Step::Skip(length) => *length,
+            Step::Skip(length, ..) => *length,
         };
         while let Some(Ok(request)) = bytes.get(next..).and_then(<[u8]>::first_chunk).map(Request::decode) {
             if request.command == Command::Disconnect {
@@ -231,7 +231,7 @@ impl Transmission {
     pub fn awaited_payload_bytes(&self) -> usize {
         match &self.step {
             Step::Payload { piece, data, .. } => piece.length as usize - data.len(),
-            Step::Skip(length) => *length,
+            Step::Skip(length, ..) => *length,
             _ => 0,
         }
     }
@@ -268,9 +268,12 @@ impl Transmission {
                 Step::Write(rest) => self.continue_write(rest, shared),
                 step @ Step::Payload { .. } if bytes.is_empty() => Err((step, Pause::NeedsBytes)),
                 Step::Payload { piece, rest, data } => self.gather(piece, rest, data, bytes, shared),
-                Step::Skip(length) => match length - cut(bytes, length).len() {
-                    0 => Ok(Step::Header),
-                    left => Err((Step::Skip(left), Pause::NeedsBytes)),
+                Step::Skip(length, cookie, refusal) => match length - cut(bytes, length).len() {
+                    0 => {
+                        self.refuse(cookie, refusal.errno, refusal.message, &mut shared.stats);
+                        Ok(Step::Header)
+                    }
+                    left => Err((Step::Skip(left, cookie, refusal), Pause::NeedsBytes)),
                 },
                 Step::Goodbye => Err((Step::Goodbye, Pause::Goodbye)),
             };
@@ -370,8 +373,7 @@ impl Transmission {
     fn begin(&mut self, request: Request, arrived: Time, shared: &mut Shared) -> Progress {
         if let Err(refusal) = self.info.check(&request, self.style) {
             self.has_refused_write |= refusal.errno == Errno::PERMISSION;
-            self.refuse(request.cookie, refusal.errno, refusal.message, &mut shared.stats);
-            return Ok(Step::Skip(request.payload_bytes()));
+            return Ok(Step::Skip(request.payload_bytes(), request.cookie, refusal));
         }
         let wait = |pause| Err((Step::Begin(request, arrived), pause));
         let Request { offset, length, .. } = request;

@@ -87,4 +87,7 @@ scripts! {
     many_connections_wait_minutes, [], Fixed;
     newcomer_stops_second_connection, [], Fixed;
     cut_off_host_refuses_new_vm, [Namespaces], Fixed;
+    refused_write_is_answered_too_soon, [], Fixed;
+    #[ignore = "takes over a minute, and acceptor.rs has it in virtual time"]
+    listing_of_many_disks_is_cut_off, [], Fixed;
 }

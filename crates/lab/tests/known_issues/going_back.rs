@@ -16,4 +16,5 @@ scripts! {
     restore_from_array_forgets_drain, [], Fixed;
     export_from_array_passes_old_folder, [], Fixed;
     right_folder_is_taken_for_old, [], Fixed;
+    reopen_misses_last_flushes, [], Open("given up without --accept-damage: [1-9]");
 }

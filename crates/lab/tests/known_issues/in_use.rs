@@ -22,4 +22,5 @@ scripts! {
     evacuate_misses_idle_vm, [Qemu], Fixed;
     idle_tcp_vm_loses_disk_to_attach, [Qemu], Fixed;
     image_delete_misses_idle_vm, [Qemu], Fixed;
+    delete_ignores_readers, [], Open("deleted under its reader");
 }

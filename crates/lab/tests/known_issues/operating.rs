@@ -70,4 +70,5 @@ scripts! {
     recover_runs_out_of_open_files, [], Fixed;
     disk_of_many_files_cannot_be_restored, [], Fixed;
     cut_fixed_vhd_is_imported_as_raw, [], Fixed;
+    repeated_restore_leaves_stale_file, [], Fixed;
 }
