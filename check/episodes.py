@@ -613,7 +613,7 @@ def snapshot_readers(rig):
     readers, host = [], lab.hosts[-1]
 
     def take(name):
-        return _capture(rig, P.OWN_SNAPSHOT, "vm", f"vm/{name}", lambda: None, "disk", "snapshot", "vm", name)
+        return _capture(rig, P.OWN_SNAPSHOT, "vm", f"vm/{name}", lambda: None, "disk", "snapshot", "vm", name, "--reuse-name")
 
     async def read_all(connection):
         answers = await asyncio.gather(*(connection.ask(wire.READ, offset, 16 * BLOCK) for offset in range(0, shape.size, 16 * BLOCK)))

@@ -88,4 +88,6 @@ async def migrate_around(rig: Any, faults: Faults, rounds: int) -> None:
             await vm.expect(early, b"", "the target's write is not answered")
         await vm.check(content)
     vm.stop()
+    # Its socket is closed only once the event loop runs.
+    await asyncio.sleep(0.5)
     vm.node.call("free", VOLUME)

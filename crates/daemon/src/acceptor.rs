@@ -256,23 +256,15 @@ mod tests {
     use super::*;
     use futures::FutureExt;
 
-    /// How many lookups of a second each fit into an exchange of a minute.
-    async fn lookups_allowed(found: Result<(), ()>) -> usize {
-        let (heard, mut count) = (Heard::default(), 0);
-        let list = async {
-            while count < 100 {
-                _ = heard.while_looking_up(sleep(Duration::from_secs(1)).map(|()| found)).await;
-                count += 1;
-            }
-            std::future::pending().await
-        };
-        tokio::select! { biased; () = list => {}, () = heard.has_had(Duration::from_secs(60)) => {} }
-        count
-    }
-
-    #[tokio::test(start_paused = true)]
+    #[tokio::test]
     async fn only_the_time_for_exports_that_exist_is_not_held_against_a_caller() {
-        assert_eq!((lookups_allowed(Ok(())).await, lookups_allowed(Err(())).await), (100, 60));
+        let (heard, lookup) = (Heard::default(), Duration::from_millis(50));
+        _ = heard.while_looking_up(sleep(lookup).map(Err::<(), ()>)).await;
+        assert_eq!(*heard.hosts_time(), Duration::ZERO);
+        _ = heard.while_looking_up(sleep(lookup).map(Ok::<(), ()>)).await;
+        let began = Instant::now();
+        heard.has_had(Duration::ZERO).await;
+        assert!(began.elapsed() >= lookup);
     }
 
     fn caller(machine: u32, has_spoken: bool) -> (Option<IpAddr>, bool) {

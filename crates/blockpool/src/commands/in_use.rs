@@ -109,7 +109,7 @@ impl Operator {
         let (token, entry) = (attachment.token, self.etcd.host(attachment.host).await?);
         let host = name_of(attachment.host, entry.as_ref());
         let detach = format!("if the VM has ended, run `blockpool disk detach {disk} {token}`");
-        let Some(HostEntry { address, powered_off, retired, .. }) = entry else {
+        let Some(HostEntry { address, powered_off, .. }) = entry else {
             return Ok(InUse::Unknown(format!("it is attached on a host that has yet to join this cluster; {detach}")));
         };
         let ask = async || self.contacts.client(address).await.ok()?.user_of(token).await.ok();
@@ -138,7 +138,8 @@ impl Operator {
                 };
                 answer(format!("{host} has lost a client whose process it can't see; {detach}"))
             }
-            None if powered_off || retired => InUse::No,
+            // A forgotten host may only be getting a new address, or be cut off.
+            None if powered_off => InUse::No,
             None => InUse::Unknown(format!(
                 "{host} doesn't answer; bring its daemon back, or if it is off run `blockpool fence {host} \
                  --powered-off`, or {detach}"

@@ -71,4 +71,6 @@ scripts! {
     disk_of_many_files_cannot_be_restored, [], Fixed;
     cut_fixed_vhd_is_imported_as_raw, [], Fixed;
     repeated_restore_leaves_stale_file, [], Fixed;
+    new_address_frees_running_disks, [], Fixed;
+    power_cut_steps_wait_for_other_vms, [], Fixed;
 }
