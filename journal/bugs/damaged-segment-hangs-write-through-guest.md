@@ -1,8 +1,14 @@
-# damaged-segment-hangs-write-through-guest
+# A damaged segment hangs a write-through guest
 
-**Found** by a model, as tester plain. One logged block of a write-through disk rots before its write-back. Writes to other blocks then reach the volume, but are never answered.
+**Found by** a model, as tester `plain`.
 
-**Cause,** at f518cb3a. `Edit::apply` in crates/store/src/upkeep/edit.rs raises `written_back` only if the whole layer is at home. A block that can't be read stays in every later layer, so no position ever counts as written back.
-`make_durable` in crates/disk/src/procedures/queries.rs waits for that.
+**How it showed.** One logged block rotted before its write-back. Writes to other blocks reached the volume, and were never answered.
 
-**Open,** and untried. The script of this name shows it.
+**Cause.** A write waited until the volume had everything up to its position. A job that failed was also tried again before the checkpoint that would have given it the new writes.
+
+**Fix.** Once a job has failed, a write is also answered when the map that counts shows its own blocks in the volume. `written_back` keeps its meaning, so a drain still doesn't succeed.
+After a failure an awaited checkpoint comes first, and a pass that has only bad blocks left ends.
+
+**Cost.** While the bad block is there, each write also waits for one failing job. Not measured. A migration's destination that repeats bytes before its handover still waits for all blocks.
+
+**Test.** `known_issues/damaged-segment-hangs-write-through-guest`.

@@ -1,7 +1,13 @@
-# moving-disk-is-never-drained
+# A moving disk is never drained
 
-**Found** by a model, as tester plain. A plain disk that is attached on another host about three times a second gets nothing written back, and its drain doesn't end.
+**Found by** a model, as tester `plain`.
 
-**Cause,** at f518cb3a. Each takeover ends the job in `run_job` (crates/disk/src/procedures/logging.rs), and loses its round. The new owner needs a fence, a naming, a checkpoint and a whole round before anything is kept.
+**How it showed.** A plain disk was attached on another host three times a second. Its drain had no end in 200 moves, and nothing reached the volume.
 
-**Open,** and untried. The script of this name shows it.
+**Cause.** Each takeover loses the round under way, and no owner stayed for a fence, a new session, a checkpoint and the shortest round.
+
+**Fix.** While a drain waits for it, an owner keeps the disk until 5 s after it has got it. It tells a taker that it is working, and puts off its own changes of attachments. It goes on serving meanwhile.
+
+**Cost.** During a drain, an attach or a detach within 5 s of the last move waits for the rest of that time. A disk that has stayed longer, or whose owner is dead, moves at once.
+
+**Test.** `known_issues/moving-disk-is-never-drained`, and `a_drain_ends_although_no_owner_stays_for_a_whole_round` in `crates/disk/tests/hosts/moves.rs`.

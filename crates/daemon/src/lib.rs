@@ -32,6 +32,7 @@ mod lingering;
 mod listeners;
 mod log_limit;
 mod log_writer;
+mod lost_indexes;
 mod machine_memory;
 mod mailbox;
 mod managed;
@@ -51,6 +52,7 @@ mod testing;
 mod users;
 
 pub use generation::Generation;
+pub use lost_indexes::MendIndex;
 pub use machine_memory::check as check_memory;
 pub use users::holders_here;
 
@@ -64,15 +66,15 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 /// Runs until the host has left the cluster.
-pub fn run(config: &Config, host: &HostConfig) -> anyhow::Result<()> {
+pub fn run(config: &Config, host: &HostConfig, mend_index: MendIndex) -> anyhow::Result<()> {
     machine_memory::check(host.memory).inspect_err(|_| process::end_soon())?;
     let heap = heap::Heap::prepare(driver::block_bytes(usize::try_from(host.memory)?))?;
     let _last_lines = start_logging()?;
     process::end_soon_after_fatal_panics();
-    serve(config, host, heap).inspect_err(|_| process::end_soon())
+    serve(config, host, heap, mend_index).inspect_err(|_| process::end_soon())
 }
 
-fn serve(config: &Config, host: &HostConfig, heap: heap::Heap) -> anyhow::Result<()> {
+fn serve(config: &Config, host: &HostConfig, heap: heap::Heap, mend_index: MendIndex) -> anyhow::Result<()> {
     if host.polling.is_some() {
         tracing::warn!(
             "host.polling has no effect, because the daemon no longer polls; remove it from the configuration"
@@ -89,7 +91,7 @@ fn serve(config: &Config, host: &HostConfig, heap: heap::Heap) -> anyhow::Result
     // An array that hangs must not keep the process alive, so no thread is joined. Nor is any detached: glibc's
     // `pthread_detach` may crash if its thread ends just then (journal/quick-ci.md).
     let (runtime, tls) = (ManuallyDrop::new(runtime), ManuallyDrop::new(tls));
-    let (mut driver, ending) = runtime.block_on(lifecycle::start(config, host, tls.handle()))?;
+    let (mut driver, ending) = runtime.block_on(lifecycle::start(config, host, tls.handle(), mend_index))?;
     driver.run(heap).context("the event loop failed")?;
     runtime.block_on(ending)?
 }

@@ -13,6 +13,7 @@ use super::handshakes::Handshakes;
 use super::home_locks::HomeLocks;
 use super::lingering::linger;
 use super::listeners::Listeners;
+use super::lost_indexes::{self, MendIndex};
 use super::mailbox::{Event, Mailbox};
 use super::migrations::Migrations;
 use super::recovery::Presence;
@@ -50,7 +51,12 @@ const WRITERS_END_WITHIN: Duration = Duration::from_secs(10);
 pub type Ending = JoinHandle<anyhow::Result<()>>;
 
 /// Returns once the host is a member and accepts clients. The listeners that speak TLS run on `tls_thread`.
-pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> anyhow::Result<(Driver, Ending)> {
+pub async fn start(
+    config: &Config,
+    host: &HostConfig,
+    tls_thread: &Handle,
+    mend_index: MendIndex,
+) -> anyhow::Result<(Driver, Ending)> {
     // All that a bad configuration can break comes first, so that a daemon that can't serve changes nothing in etcd.
     let credentials = config.credentials()?;
     let (dial_tls, port_tls) = (credentials.client()?, credentials.cluster_server()?);
@@ -108,6 +114,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
         fence_agent: fence_agent.clone(),
         mailbox: mailbox.clone(),
     };
+    tokio::spawn(lost_indexes::watch(config.clone(), me, mailbox.clone(), mend_index));
     tokio::spawn(sweeper.run(membership.members()));
     tokio::spawn(progress::tell_etcd(me, etcd.clone(), mailbox.clone()));
     tokio::spawn(copies::follow_visits(etcd.clone(), array.clone()));

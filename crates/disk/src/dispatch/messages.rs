@@ -3,7 +3,7 @@
 use super::table::Table;
 use crate::interface::head::Head;
 use crate::interface::message::{Answer, Append, Held, Holding, LogId, MESSAGE_BLOCKS, Message, Query, Question};
-use crate::procedures::{commands, detour, inherit, queries};
+use crate::procedures::{commands, detour, inherit, pass, queries};
 use crate::runtime::signal::race;
 use crate::state::disk::{Aim, Disk};
 use crate::state::mirror::Mirror;
@@ -84,6 +84,9 @@ pub(crate) fn handle_question(table: &mut Table, from: Incarnation, tag: u64, lo
         }),
         (Some(disk), Question::Unsealed) => {
             Some(if disk.state().mirrors.contains_key(&log.epoch) { Answer::Unsealed } else { Answer::NotHere(None) })
+        }
+        (Some(disk), Question::Page { .. }) if disk.io.now() < pass::stays_until(&disk.state()) => {
+            Some(Answer::Working)
         }
         (Some(disk), Question::Page { index, by_fingerprint }) => {
             Some(inherit::page(disk, log.epoch, index, by_fingerprint))

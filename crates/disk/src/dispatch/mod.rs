@@ -20,8 +20,8 @@ use crate::runtime::io::Task;
 use crate::state::disk::Disk;
 use crate::state::shared::Shared;
 use blockpool_block::{
-    ArrayResult, Block, CellMembers, DiskId, FolderResult, Incarnation, Map, Member, SessionId, Store, Survey, TICK,
-    Time,
+    ArrayResult, Block, BlockRange, CellMembers, DiskId, FolderResult, Incarnation, Map, Member, SessionId, Store,
+    Survey, TICK, Time,
 };
 use heartbeats::Heartbeats;
 use std::time::Duration;
@@ -40,7 +40,7 @@ pub struct Disks {
     next_tick: Time,
     connections: Map<ConnectionId, DiskId>,
     /// Reads that the pool answers alone, by tag.
-    image_reads: Map<u64, RequestId>,
+    image_reads: Map<u64, (RequestId, BlockRange)>,
     commands: Map<u64, Task>,
     has_left: bool,
 }
@@ -85,7 +85,7 @@ impl Disks {
     }
 
     fn forget_connection(&mut self, connection: ConnectionId) -> Option<DiskId> {
-        for (tag, _) in self.image_reads.extract_if(|_, id| id.connection == connection) {
+        for (tag, _) in self.image_reads.extract_if(|_, (id, _)| id.connection == connection) {
             self.table.shared.io.output(Output::CancelImageRead { tag });
         }
         self.connections.remove(&connection)
@@ -95,7 +95,7 @@ impl Disks {
         let Some(disk) = self.connections.get(&id.connection).and_then(|disk| self.table.get(*disk)) else { return };
         if let Some(ImageRead { image, range }) = requests::handle(disk, id, request) {
             let tag = disk.io.serial();
-            self.image_reads.insert(tag, id);
+            self.image_reads.insert(tag, (id, range.clone()));
             disk.io.output(Output::ReadImage { tag, disk: disk.id(), image, range });
         }
     }
@@ -185,9 +185,11 @@ impl Disks {
     /// The pool's answer to `ReadImage` or `Fetch`.
     pub fn handle_found(&mut self, tag: u64, blocks: Vec<Option<Block>>) {
         let io = &self.table.shared.io;
-        match self.image_reads.remove(&tag) {
-            Some(id) => io.reply(id, blocks.into_iter().collect::<Option<_>>().map_or(Reply::Failed, Reply::Blocks)),
-            None => io.pool_calls.answer(tag, blocks),
+        let Some((id, range)) = self.image_reads.remove(&tag) else { return io.pool_calls.answer(tag, blocks) };
+        if let Some(blocks) = blocks.into_iter().collect() {
+            io.reply(id, Reply::Blocks(blocks));
+        } else if let Some(disk) = self.connections.get(&id.connection).and_then(|disk| self.table.get(*disk)) {
+            requests::handle_failed_image_read(disk, id, range);
         }
     }
 

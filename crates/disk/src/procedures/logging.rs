@@ -91,6 +91,12 @@ fn next_step(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Step)> 
     let conditions = upkeep_conditions(disk, state, owner)?;
     match &owner.upkeep {
         Upkeep::Prepared(_) => return Some((at_once, Step::UseJob)),
+        // Without the later writes, a write-back that has only bad blocks left would fail again.
+        Upkeep::Idle(None)
+            if state.troubles.job.is_some() && state.troubles.logging.is_none() && awaits_checkpoint(state) =>
+        {
+            return Some((at_once, Step::Checkpoint));
+        }
         Upkeep::Idle(asked) if *asked != Some(conditions) => return Some((at_once, Step::AskForJob(conditions))),
         Upkeep::Idle(_) | Upkeep::Running { .. } => {}
     }
@@ -112,6 +118,10 @@ fn next_step(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Step)> 
     };
     let steps = [checkpoint_at.map(|at| (at, Step::Checkpoint)), batch_at.map(|at| (at, Step::Batch))];
     steps.into_iter().flatten().min_by_key(|(at, _)| *at)
+}
+
+fn awaits_checkpoint(state: &State) -> bool {
+    is_home_awaited(state) && state.serving().and_then(Owner::view).is_some_and(|it| it.position() != it.checkpoint())
 }
 
 fn upkeep_conditions(disk: &Disk, state: &State, owner: &Owner) -> Option<UpkeepConditions> {
@@ -363,8 +373,10 @@ async fn run_job(disk: Disk, epoch: Epoch, job: Job, rounds: Rounds, fingerprint
         }
         Some(Err(error)) => {
             let apart = if error == Error::Full { disk.io.some_of(AFTER_FAILED_JOB) } else { Duration::ZERO };
+            let is_damage = matches!(error, Error::Damaged(_));
             disk.change(|state| state.troubles.job = Some(error.into()));
-            disk.io.sleep(AFTER_FAILED_JOB + apart).await;
+            let has_sound_blocks = disk.until(|state| (is_damage && awaits_checkpoint(state)).then_some(()));
+            race(disk.io.sleep(AFTER_FAILED_JOB + apart), has_sound_blocks).await;
             Upkeep::Idle(None)
         }
     };

@@ -13,6 +13,9 @@ const FEWEST_RUNS: usize = 32;
 /// What a busy array takes for a run of blocks. A group can't be cut short, so it is sized to last as long as a round.
 const TIME_FOR_RUN: Duration = Duration::from_millis(5);
 
+/// Enough for a fence, a new session and a few rounds, also on a slow array.
+const LEAST_STAY: Duration = Duration::from_secs(5);
+
 /// One owner's rounds of write-back.
 #[derive(Clone, Copy)]
 pub(super) struct Rounds {
@@ -48,4 +51,9 @@ pub(super) fn is_home_awaited(state: &State) -> bool {
 pub(super) fn is_outdated(disk: &Disk, goal: Position) -> bool {
     let state = disk.state();
     state.home_waiters > 0 && state.serving().is_some_and(|owner| Some(goal) < owner.awaited_at_home)
+}
+
+/// Until when an owner puts off a change of hands, so that a drain ends however often the disk is moved (D8).
+pub(crate) fn stays_until(state: &State) -> Time {
+    if state.drains > 0 && state.owner.is_some() { state.arrived_at + LEAST_STAY } else { Time::default() }
 }

@@ -11,7 +11,7 @@ use super::witness::look;
 use crate::interface::head::{Head, Tenure};
 use crate::interface::message::{Answer, Finding, MESSAGE_BLOCKS, Message, Query, Question};
 use crate::runtime::io::Backoff;
-use crate::runtime::signal::race;
+use crate::runtime::signal::{Finally, race};
 use crate::state::disk::{Disk, State};
 use crate::state::lease::LEASE_HELD;
 use crate::state::marks::needs_write_back;
@@ -130,8 +130,21 @@ fn view_of(state: &State, epoch: Epoch) -> Option<View> {
     state.serving().filter(|owner| owner.head.epoch == epoch && !state.awaits_replacement())?.view().cloned()
 }
 
+/// Guests ask for a flush only under one of these switches, and then keep their logs short.
+fn is_of_drain(disk: &Disk, query: &Query) -> bool {
+    let switches = disk.state().switches();
+    match query {
+        Query::Flush => !switches.durable_flush && !switches.write_through,
+        _ => matches!(query, Query::WriteBackTo(_)),
+    }
+}
+
 /// Never ends once the owner has been sealed.
 pub(crate) async fn as_owner(disk: &Disk, epoch: Epoch, query: &Query) -> Finding {
+    let _draining = is_of_drain(disk, query).then(|| {
+        disk.state().drains += 1;
+        Finally(|| disk.change(|state| state.drains -= 1))
+    });
     let finding = match query {
         Query::Read(range) => match read_as_owner(disk, epoch, range.clone()).await {
             Some(blocks) => Finding::Blocks(blocks),
@@ -275,4 +288,32 @@ async fn make_durable(disk: &Disk, epoch: Epoch, at_home: bool, target: impl Fut
         (position >= target && (!at_home || marks.is_at_home(target))).then_some(position)
     });
     Finding::Durable(durable.await)
+}
+
+/// Ends if these blocks, as they are committed now, reach the home volume although write-back fails on others (D1).
+pub(crate) async fn reaches_home_alone(disk: &Disk, range: Option<BlockRange>) {
+    let Some(range) = range else { return std::future::pending().await };
+    let watch = async |epoch| {
+        let (logged, mut seen) = (log_committed(disk, epoch).await, None);
+        loop {
+            let counted = disk.until(|state| {
+                let marks = state.owner_of(epoch)?.marks.as_ref()?;
+                let view = &marks.counted().view;
+                (marks.recorded() >= logged && seen != Some(view.checkpoint())).then(|| view.clone())
+            });
+            let view = counted.await;
+            if view.has_at_home(&Array::of(disk), range.clone()).await {
+                confirm_ownership(disk, epoch).await;
+                return true;
+            }
+            seen = Some(view.checkpoint());
+        }
+    };
+    loop {
+        let epoch = disk.until(|state| state.troubles.job.as_ref().and(state.serving()).map(|it| it.head.epoch)).await;
+        let is_sealed = disk.until(|state| state.owner_of(epoch).is_none().then_some(false));
+        if race(Box::pin(watch(epoch)), is_sealed).await {
+            return;
+        }
+    }
 }

@@ -1,7 +1,7 @@
 //! Takes a client's requests (A3 to A5), and answers them.
 
 use super::boots;
-use super::queries::{confirm_ownership, query, read};
+use super::queries::{confirm_ownership, query, reaches_home_alone, read};
 use super::read_ahead;
 use super::stored::Gathering;
 use super::{snapshots, writes};
@@ -52,14 +52,14 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, export: Export) {
         let snapshot = snapshot
             .filter(|_| !is_outdated)
             .map(|position| SnapshotReader { position, views: Default::default() }.into());
-        let (writes, tasks) = Default::default();
+        let (writes, ranges, tasks) = Default::default();
         let premise = if is_outdated || state.head().is_some_and(|newest| newest.content_since > head.content_since) {
             Premise::Broken
         } else {
             Premise::Holds { content_since: head.content_since, is_size_known: guessed_size.is_none() }
         };
         let mut connection =
-            Connection { access, premise, has_departed: false, writes, written_to: 0, tasks, snapshot };
+            Connection { access, premise, has_departed: false, writes, written_to: 0, ranges, tasks, snapshot };
         if let Some(sizes) = guessed_size {
             connection.tasks.insert(disk.io.serial(), disk.io.spawn(check_size(disk.clone(), id, sizes)));
         }
@@ -161,6 +161,11 @@ pub(crate) fn handle(disk: &Disk, id: RequestId, request: Request) -> Option<Ima
         answer_if_unchanged(disk, state, id, &write);
         disk.notify();
     }
+    if state.switches().write_through {
+        let new = write.blocks();
+        let range = state.connections.get_mut(&id.connection)?.ranges.entry(id.cookie).or_insert(new.clone());
+        *range = range.start.min(new.start)..range.end.max(new.end);
+    }
     let is_committing = state.owner.as_ref().is_some_and(|owner| !owner.stream.is_idle());
     state.connections.get_mut(&id.connection)?.queue(write, is_committing);
     disk.touch(disk.id());
@@ -194,9 +199,12 @@ fn on_premise(disk: &Disk, id: RequestId, work: impl Future<Output = Reply>) -> 
 
 /// While the switches demand it, the answer waits for the query.
 fn answer(disk: &Disk, state: &mut State, id: RequestId, durable: Query, is_demanded: fn(Switches) -> bool) {
+    let written = state.connections.get_mut(&id.connection).and_then(|it| it.ranges.remove(&id.cookie));
     if is_demanded(state.switches()) {
         spawn(disk, state, id, async move |disk| {
             let answered = async { query(disk, &durable).await.map_or(Reply::Failed, |_| Reply::Written) };
+            let written = written.filter(|_| matches!(durable, Query::WriteBack));
+            let answered = race(answered, reaches_home_alone(disk, written).map(|()| Reply::Written));
             let waived = disk.until(|state| (!is_demanded(state.switches())).then_some(Reply::Written));
             Some(on_premise(disk, id, race(answered, waived)).await)
         });
@@ -247,9 +255,13 @@ fn begin_read(disk: &Disk, state: &mut State, id: RequestId, range: BlockRange) 
             if !disk.config.clock_may_stop {
                 return Some(ImageRead { image, range });
             }
+            let is_plain = view.description().home.is_some();
             answer_once_confirmed(disk, state, id, (epoch, range.clone()), async move |disk| {
-                let read = |tag| Output::ReadImage { tag, disk: disk.id(), image, range };
-                disk.io.pool(read).await.into_iter().collect()
+                let of_image = |tag| Output::ReadImage { tag, disk: disk.id(), image, range: range.clone() };
+                match disk.io.pool(of_image).await.into_iter().collect() {
+                    None if is_plain => Box::pin(read(disk, range)).await,
+                    found => found,
+                }
             });
             return None;
         }
@@ -265,6 +277,15 @@ fn begin_read(disk: &Disk, state: &mut State, id: RequestId, range: BlockRange) 
     }
     spawn_reading(disk, state, id, async move |disk| read(disk, range).await.map_or(Reply::Failed, Reply::Blocks));
     None
+}
+
+/// A plain clone has a copy of its image.
+pub(crate) fn handle_failed_image_read(disk: &Disk, id: RequestId, range: BlockRange) {
+    let state = &mut *disk.state();
+    if state.last_view.as_ref().is_some_and(|view| view.description().home.is_none()) {
+        return disk.io.reply(id, Reply::Failed);
+    }
+    spawn_reading(disk, state, id, async move |disk| read(disk, range).await.map_or(Reply::Failed, Reply::Blocks));
 }
 
 /// A connection that is revoked meanwhile learns nothing of the disk (A4).

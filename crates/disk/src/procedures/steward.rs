@@ -1,6 +1,7 @@
 //! The one task that changes a disk's head from this host: for commands, and of its own accord.
 
 use super::duty::{Duty, next_duty, next_rescue, next_resignation};
+use super::pass::stays_until;
 use super::takeover::take_over;
 use super::witness::{look, read_head};
 use super::{array, home, logging, rescue, spare, watch};
@@ -24,6 +25,9 @@ const FAILED_TAKEOVER_SHOWS_FOR: Duration = Duration::from_secs(10);
 
 /// Has the steward make one attempt, unless the caller is cancelled before that begins.
 pub(crate) async fn order(disk: &Disk, aim: Aim) -> Result<Head, CommandError> {
+    if let Aim::Attach { .. } = aim {
+        disk.when_due(|state| Some((stays_until(state), ()))).await;
+    }
     let (sender, receiver) = oneshot::channel();
     disk.change(|state| state.orders.push_back((aim, sender)));
     receiver.await.expect("the steward outlives every handle on its disk")

@@ -1,8 +1,8 @@
 //! Reads the blocks that a log lacks: from memory, the pool, the array or the image (D1).
 
 use super::array::Array;
-use super::boots;
 use super::loading::{Loading, Reason, Unchecked, own_blocks};
+use super::{boots, image_copy};
 use crate::interface::output::Output;
 use crate::state::adopted::Stay;
 use crate::state::disk::Disk;
@@ -96,6 +96,12 @@ impl Gathering {
         let (from_image, own) = join(from_image, own).await;
         let own = own.unwrap_or_default();
         self.fill(from_image.into_iter().flatten());
+        for Extent { range, .. } in &unwritten {
+            if self.lacks_any(range) {
+                let copied = Box::pin(image_copy::read(disk, view, range.clone())).await;
+                self.fill(copied.into_iter().map(|(addr, block)| (addr, Some(block))));
+            }
+        }
         self.fill(own.blocks.into_iter().map(|(addr, block)| (addr, Some(block))));
         self.unchecked.extend(own.unchecked);
     }

@@ -23,6 +23,8 @@ pub(crate) struct Connection {
     pub writes: VecDeque<Write>,
     /// The offset at which its last write ended.
     pub written_to: u64,
+    /// In write-through mode, the blocks of each write that has yet to commit, by its cookie.
+    pub ranges: Map<u64, BlockRange>,
     /// Its reads and flushes that wait. They end with it.
     pub tasks: Map<u64, Task>,
     pub snapshot: Option<Rc<SnapshotReader>>,

@@ -68,6 +68,10 @@ pub(crate) struct State {
     /// How many wait for something to be durable, and how many of those also for its write-back.
     pub waiters: usize,
     pub home_waiters: usize,
+    /// How many of them are drains.
+    pub drains: usize,
+    /// When the disk last came to this host, from another or from being closed.
+    pub arrived_at: Time,
     /// How many resets and reverts this host is carrying out.
     pub replacers: usize,
     /// The number of the last epoch that this host has owned, and when that began.
@@ -289,6 +293,9 @@ impl Disk {
             let follows = state.head().is_some_and(|known| known.epoch.number + 1 == head.epoch.number);
             if !follows || head.owner() != Some(self.io.me) {
                 (state.stay, state.boot) = (Stay(self.io.serial()), Boot::None);
+            }
+            if head.owner() == Some(self.io.me) && state.head().and_then(Head::owner) != head.owner() {
+                state.arrived_at = self.io.now();
             }
             // A lone owner renames for each step of its upkeep (S15), which is no use of the disk.
             let only_moves_base = |known: &Head| {

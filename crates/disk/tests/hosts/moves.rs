@@ -116,11 +116,27 @@ fn a_drain_ends_although_each_owner_is_given_more_than_it_writes_back() {
     drain_while_moving(500, 1000);
 }
 
-/// A known issue: no owner stays for a takeover, the shortest round and its commit.
 #[test]
-#[should_panic(expected = "the drain never returns")]
 fn a_drain_ends_although_no_owner_stays_for_a_whole_round() {
-    drain_while_moving(4, 150);
+    let mut rig = Rig::new(3, 256 << 20, 500);
+    let disk = rig.create_plain();
+    let client = start_writing(&mut rig, 0, disk, 3000, 0);
+    rig.run(1);
+    rig.disconnect(client);
+    let (drain, began) = (rig.begin(0, disk, Command::Drain), rig.now);
+    rig.run_millis(200);
+    // Each guest is stopped as soon as it has an answer. With no move, the drain takes 14 s.
+    for stay in 1.. {
+        let client = start_writing(&mut rig, stay % 3, disk, 4, stay as u64 * 400 + 50);
+        rig.run_until(|rig| (rig.answered(client) > 0).then_some(()));
+        rig.disconnect(client);
+        assert!(rig.now.since(began).as_secs() < 60, "the drain never returns");
+        if let Some(drained) = rig.finished.remove(&drain) {
+            println!("{stay} stays in {:?}", rig.now.since(began));
+            drained.unwrap();
+            return assert_eq!(rig.at_home(disk, (0..3000).map(|n| n * 100)), 3000);
+        }
+    }
 }
 
 fn drain_while_moving(writes_per_stay: u64, stay_millis: u64) {

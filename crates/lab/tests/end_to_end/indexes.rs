@@ -197,7 +197,7 @@ fn a_damaged_or_foreign_index_changes_no_read() {
 }
 
 #[test]
-fn reads_wait_for_an_index_that_is_wholly_lost_until_it_is_written_again() {
+fn reads_wait_for_an_index_that_is_wholly_lost_until_a_host_can_write_it_again() {
     let cluster = on_files();
     let harms: [&dyn Fn(&Path); 3] = [
         &|index| overwrite(index, 0, &random_bytes(9, 9 * BLOCK)),
@@ -207,6 +207,7 @@ fn reads_wait_for_an_index_that_is_wholly_lost_until_it_is_written_again() {
     for (seed, harm) in (0..).zip(harms) {
         let content = random_bytes(seed, 4 * MIB);
         cluster.import_anew("golden", &content);
+        overwrite_volume(&cluster, "golden", MIB, b"change");
         harm(&index_files(&cluster)[0]);
         let status = || cluster.command(&["status"]).start().finish().stdout;
         let mut client = cluster.connect(0, "golden");
@@ -214,7 +215,7 @@ fn reads_wait_for_an_index_that_is_wholly_lost_until_it_is_written_again() {
             let read = scope.spawn(|| client.read(0, content.len()));
             wait_until("status says why", || status().contains("golden: reads of the image wait for its index"));
             assert!(!read.is_finished());
-            cluster.ok("image index golden");
+            overwrite_volume(&cluster, "golden", MIB, &content[MIB..][..BLOCK]);
             assert_same("the image", &read.join().unwrap(), &content);
         });
         wait_until("nothing waits", || !status().contains("wait for its index"));
@@ -285,15 +286,31 @@ fn assert_read_fails(client: &mut nbd::Client, offset: usize) {
 }
 
 #[test]
-fn a_changed_image_raises_the_alarm_and_fails_a_clones_read_of_that_block_and_no_other() {
+fn a_changed_image_raises_the_alarm_and_fails_a_layered_clones_read_of_that_block_and_no_other() {
     for (backend, layout) in [(Backend::StandIn, "--plain"), (Backend::Files, "--layered")] {
         with_changed_image(backend, layout, |mut clone, content| {
-            assert_read_fails(&mut clone, MIB);
+            match layout {
+                "--plain" => assert_same("the clone's own copy", &clone.read(MIB, BLOCK), &content[MIB..][..BLOCK]),
+                _ => assert_read_fails(&mut clone, MIB),
+            }
             for part in [0..MIB, MIB + BLOCK..content.len()] {
                 assert_same("the clone", &clone.read(part.start, part.len()), &content[part]);
             }
         });
     }
+}
+
+#[test]
+fn a_plain_clone_outlives_its_image_and_serves_no_block_that_has_changed_in_its_volume() {
+    let (cluster, content) = (on_files(), random_bytes(1, 4 * MIB - 512));
+    cluster.import("golden", &content);
+    cluster.ok("disk clone vm --from golden --plain");
+    fs::write(cluster.volumes_dir().join("golden"), b"").unwrap();
+    overwrite_volume(&cluster, "vm", MIB, b"change");
+    let mut clone = cluster.start_guest(1, "vm");
+    assert_read_fails(&mut clone, MIB);
+    overwrite_volume(&cluster, "vm", MIB, &content[MIB..][..BLOCK]);
+    assert_same("the clone", &clone.read(0, content.len()), &content);
 }
 
 /// Reads 16 KiB at every 256 KiB from `start` on, in a scrambled order, and checks it.

@@ -13,7 +13,7 @@ scripts! {
     lost_path_pins_durable_flush_vm, [Qemu, Fuse], Fixed;
     overtaken_recover_never_ends, [], Fixed;
     lone_host_cannot_reopen_plain_disk, [], Fixed;
-    lost_index_hangs_all_clones, [], Open("a clone's first read, after 60 s");
+    lost_index_hangs_all_clones, [], Fixed;
     restored_array_lacks_session_to_fence, [], Open("the disk can't be reopened although its");
     idle_vm_never_frees_trimmed_space, [], Fixed;
     parallel_restores_abort_each_other, [], Fixed;
@@ -25,7 +25,7 @@ scripts! {
     torn_batch_stops_cleaning_for_good, [], Fixed;
     destination_is_answered_without_peer, [], Fixed;
     fence_passes_writing_host_on_slow_array, [Fuse], Fixed;
-    lost_image_ruins_whole_plain_clone, [], Open("the volume has every block, but the disk");
+    lost_image_ruins_whole_plain_clone, [], Fixed;
     power_cut_in_checkpoint_fails_check, [Fuse], Fixed;
     old_array_frees_pruned_names, [], Fixed;
     recover_warns_of_deleted_image, [], Fixed;

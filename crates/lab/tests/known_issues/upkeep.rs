@@ -6,11 +6,10 @@ scripts! {
     #[ignore = "takes over five minutes"]
     long_upkeep_of_closed_disk_never_ends, [], Fixed;
     long_zeroing_restarts_at_each_move, [Fuse], Fixed;
-    #[ignore = "depends on a race or on the machine's speed"]
-    moving_disk_is_never_drained, [Fuse], Open("moves; bytes from before them that the");
+    moving_disk_is_never_drained, [Fuse], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
     restarted_write_through_guest_gets_no_answer, [Fuse], Open("times the array's latency for one");
     write_backs_fill_array_and_stick, [LoopDevices], Fixed;
-    damaged_segment_hangs_write_through_guest, [Fuse], Open("a write to another block, after 60 s");
+    damaged_segment_hangs_write_through_guest, [Fuse], Fixed;
     rotten_block_hangs_write_through_guest, [], Fixed;
 }

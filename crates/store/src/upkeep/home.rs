@@ -107,7 +107,9 @@ pub(super) async fn write_back<I: Io>(
         round.kept.extend(rest.iter().filter_map(|extent| Some(extent.content.slot()?.file)));
         layer.extend(rest.to_vec()).await?;
     }
-    if let Some(failure) = round.failure.filter(|_| !round.has_written) {
+    // A pass that has only bad blocks left must end, or later writes would never get theirs.
+    let ends_pass = view.0.checkpoint.unfinished_pass.is_some() && only.is_none();
+    if let Some(failure) = round.failure.filter(|_| !round.has_written && !ends_pass) {
         return Err(failure);
     }
     if !planted!(HomeNotFlushed) {
@@ -186,6 +188,19 @@ fn group_length(extents: &[Extent], most_runs: usize) -> usize {
         runs > most_runs.max(1) || trims > OPS_AT_ONCE
     };
     extents.iter().position(is_beyond).unwrap_or(extents.len())
+}
+
+impl View {
+    /// Whether the home volume holds these blocks as the view has them. All must have been written.
+    pub async fn has_at_home(&self, io: &impl Io, range: BlockRange) -> bool {
+        let mut scan = self.0.map.scan(range);
+        while let Some(extents) = scan.next(self.files(io, Purpose::GuestRead)).await {
+            if !extents.iter().all(|extent| extent.content.is_at_home()) {
+                return false;
+            }
+        }
+        true
+    }
 }
 
 /// Fails if the view's position can't be opened now, or its home volume lacks a sample of the write-backs (D2, D13).

@@ -45,6 +45,14 @@ impl CheckedImage {
         Ok(checked)
     }
 
+    /// Whether the image has a digest, and that doesn't lead to all its pieces.
+    pub async fn lacks_index(storage: &Storage, image: &Image) -> bool {
+        let Some(digest) = image.index else { return false };
+        let (storage, volume, layout) = (storage.clone(), image.volume.clone(), Layout::of(&image.volume));
+        let unread = CheckedImage { storage, volume, layout, pieces: Vec::new(), has_lost_index: false };
+        unread.pieces_in_index(digest).await.is_none()
+    }
+
     pub async fn open_if_any(storage: &Storage, image: Option<&Image>) -> Result<Option<CheckedImage>> {
         OptionFuture::from(image.map(|image| CheckedImage::open(storage, image))).await.transpose()
     }
