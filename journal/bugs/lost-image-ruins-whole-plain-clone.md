@@ -1,7 +1,13 @@
-# lost-image-ruins-whole-plain-clone
+# A lost image ruins a whole plain clone
 
-**Found** by a model, as tester plain. A plain clone's image file is lost. The clone can't be read, exported or released, although its own volume has every block and the index proves them.
+**Found by** a model, as tester `plain`.
 
-**Cause,** at f518cb3a. `fill_from` in crates/disk/src/procedures/stored.rs reads unwritten blocks only from the image. `CheckedImage::open` in crates/blockpool/src/commands/folders/image.rs demands the image's file, even where `compare_home` uses only its index.
+**How it showed.** An image's file was removed. Its plain clone could not be read, exported or released, although its volume had every block.
 
-**Open,** and untried. The script of this name shows it.
+**Cause.** Unwritten blocks were read only from the image, and the commands demanded its file even where they needed only its index.
+
+**Fix.** A block that the image can't give is read from the clone's volume, and checked against the index (`disk/src/procedures/image_copy.rs`). If the image's file is lost, an export and a release do the same. `disk check` still reports the loss.
+
+**Cost.** None while the image is sound. `disk` now uses the format of the index from `pool`. An export with `--from` still needs the image.
+
+**Test.** `known_issues/lost-image-ruins-whole-plain-clone`, and `a_plain_clone_outlives_its_image_…` in `crates/lab/tests/end_to_end/indexes.rs`.

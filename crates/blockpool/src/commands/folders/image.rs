@@ -25,8 +25,13 @@ pub struct CheckedImage {
 impl CheckedImage {
     /// It reads the whole image if the index is lost. An image that has no digest is taken as it is.
     pub async fn open(storage: &Storage, image: &Image) -> Result<CheckedImage> {
+        CheckedImage::open_or_copy(storage, image, None).await
+    }
+
+    /// If the image's volume is lost, it takes a plain clone's instead. That has the blocks which the clone still needs.
+    pub async fn open_or_copy(storage: &Storage, image: &Image, copy: Option<&Volume>) -> Result<CheckedImage> {
         let (storage, volume, layout) = (storage.clone(), image.volume.clone(), Layout::of(&image.volume));
-        storage.next_data(&volume, 0).await.with_context(|| format!("the image {volume} can't be read"))?;
+        let found = storage.next_data(&volume, 0).await.with_context(|| format!("the image {volume} can't be read"));
         let mut checked = CheckedImage {
             storage,
             volume,
@@ -34,6 +39,11 @@ impl CheckedImage {
             pieces: vec![NO_BLOCK; layout.pages() as usize],
             has_lost_index: false,
         };
+        if let Err(error) = found {
+            let Some((copy, digest)) = copy.zip(image.index) else { return Err(error) };
+            checked.pieces = checked.pieces_in_index(digest).await.ok_or(error)?;
+            return Ok(checked.at(copy));
+        }
         if let Some(digest) = image.index {
             let listed = checked.pieces_in_index(digest).await;
             checked.has_lost_index = listed.is_none();

@@ -61,7 +61,8 @@ pub async fn compare_home(array: &Array, view: &View) -> Result<()> {
     let mut differs = report.unreadable_blocks > 0 || report.damaged_files.contains(&home.volume.name);
     // The map has no fingerprints for what the volume has from the image.
     if let Some(origin) = &view.description().origin {
-        let bad = CheckedImage::open(&storage, origin).await?.at(&home.volume).bad_blocks().await;
+        let image = CheckedImage::open_or_copy(&storage, origin, Some(&home.volume)).await?;
+        let bad = image.at(&home.volume).bad_blocks().await;
         differs |= !unreadable_in_image(&storage, view, &bad).await.is_empty();
     }
     ensure!(!differs, "its volume doesn't hold what was written; see `blockpool disk check`");

@@ -82,7 +82,9 @@ async fn check(source: Source<'_>, name: &str, disk: &StoredDisk, images: &mut I
         Some(view)
     };
     let (mut report, home) = (check_in_use(&disk.storage, view, latest).await?, disk.description.home.as_ref());
-    if let Some((origin, image)) = disk.description.origin.as_ref().zip(source.image_of(disk).await?) {
+    if let Some((origin, image)) =
+        disk.description.origin.as_ref().zip(source.open_image(disk, disk.description.origin.as_ref()).await?)
+    {
         if let Entry::Vacant(unread) = images.entry(origin.id) {
             unread.insert(ImageDamage::of(&image).await);
         }

@@ -94,7 +94,13 @@ impl Source<'_> {
     }
 
     pub(super) async fn image_of(self, disk: &StoredDisk) -> Result<Option<CheckedImage>> {
-        self.open_image(disk, disk.description.origin.as_ref()).await
+        let Description { origin, home, .. } = &disk.description;
+        match (self.open_image(disk, origin.as_ref()).await, self, origin, home) {
+            (Err(_), Source::Cluster(_), Some(origin), Some(home)) => {
+                CheckedImage::open_or_copy(&disk.storage, origin, Some(&home.volume)).await.map(Some)
+            }
+            (opened, ..) => opened,
+        }
     }
 
     pub(super) async fn open_image(self, disk: &StoredDisk, origin: Option<&Image>) -> Result<Option<CheckedImage>> {
