@@ -22,6 +22,9 @@ pub struct Parting {
     pub marks: MarkChange,
     /// The manager doesn't know. A disk with auto-reset then counts as saved, since its VM's next boot resets it anyway.
     pub may_be_saved: bool,
+    /// The guest has run, although its token may still be only reserved.
+    #[serde(default)]
+    pub ends_reservation: bool,
 }
 
 impl Parting {
@@ -31,7 +34,7 @@ impl Parting {
         Parting {
             last_writer: attachments.last_writer.filter(|last| attachments.standing(*last) == Standing::Revoked),
             marks: MarkChange { used: Some(used), saved: Some(saved), overlaid: Some(overlaid || is_overlaid) },
-            may_be_saved: false,
+            ..Parting::default()
         }
     }
 }
@@ -39,6 +42,9 @@ impl Parting {
 impl Operator {
     /// Detaches the token. The rest is left out if another has had the disk since, so this may be late or repeated.
     pub(crate) async fn part(&self, disk: &str, token: Token, parting: Parting) -> Result<()> {
+        if parting.ends_reservation {
+            self.end_reservation(disk, token).await?;
+        }
         let began = Instant::now();
         while parting.marks.saved == Some(true)
             && self.attachments_of(disk).await?.standing(token) == Standing::Incoming
@@ -67,6 +73,15 @@ impl Operator {
             Ok((AttachmentChange::Resume { attachment, after }, marks))
         })
         .await
+    }
+
+    /// The same for a guest that has run already. It does nothing unless the token is reserved.
+    pub(crate) async fn end_reservation(&self, disk: &str, token: Token) -> Result<()> {
+        let attachments = self.attachments_of(disk).await?;
+        if attachments.standing(token) == Standing::Current && attachments.last_writer != Some(token) {
+            self.resume_reserved(disk, token).await?;
+        }
+        Ok(())
     }
 
     /// Gives the current token if that is `DISK@NAME` on this host, and notes that a VM uses it.

@@ -73,12 +73,12 @@ pub async fn for_migration(
         let is_new = !head.marks.used && head.content_since <= 1;
         let has_failed_copy = head.attachments.last_writer == Some(vm.failed_copy());
         ensure!(
-            head.attachments.is_empty() && (is_new || has_failed_copy),
+            head.attachments.is_empty() && is_new || has_failed_copy,
             "the XML of the VM that migrates names no token of disk {disk}, so it may have lost that disk; make the file \
              for --xml from `virsh dumpxml --migratable`, without --inactive. If the VM has only just got the disk, \
              repeat this. If its storage is to be copied there, give it a new disk"
         );
-        return Ok(AttachMode::Start);
+        return Ok(AttachMode::Reserve { after: vm.failed_copy() });
     };
     ensure!(
         head.attachments.current.is_some_and(|current| current.token == source),

@@ -50,7 +50,11 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
     };
     let verdicts = try_join_all(wanted.iter().map(judge)).await?;
 
-    let stage = if saved.is_some() { Stage::Restoring } else { Stage::Booting };
+    let stage = match saved {
+        Some(_) => Stage::Restoring,
+        None if verdicts.iter().any(|(mode, _)| matches!(mode, AttachMode::Reserve { .. })) => Stage::Copying,
+        None => Stage::Booting,
+    };
     let unstarted = RefCell::new(Unstarted { stage, ..Unstarted::default() });
     let note_undo = |token, parting| {
         unstarted.borrow_mut().partings.insert(token, parting);
@@ -91,6 +95,9 @@ pub async fn started(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
         let resume = async |Held { disk, token }| operator.resume_reserved(&disk, token).await;
         join_all(site.ledger.held(vm)?.into_iter().map(resume)).await.into_iter().collect::<Result<()>>()?;
         return site.ledger.note_unstarted(vm, &Unstarted { stage: Stage::Resumed, ..unstarted });
+    }
+    if matches!(unstarted.stage, Stage::Copying | Stage::Running) {
+        return Ok(());
     }
     if domain.announcement.is_none()
         && let Some(Wanted { disk, .. }) = wanted.iter().find(|it| it.layer.is_written())
@@ -146,6 +153,16 @@ impl Newcomer<'_> {
             self.operator.detach(disk, leftover.token).await?;
             head = self.operator.head_of(disk).await?;
             ensure!(head.attachments.current == source, "the VM that migrates has just lost disk {disk}");
+        }
+        // Only a token can leave a last writer, so a new disk that is to be copied to gets one for a moment.
+        if let AttachMode::Reserve { after } = mode
+            && head.attachments.last_writer != Some(after)
+        {
+            let first = Token(rand::random());
+            self.attach(wanted, first, AttachMode::Start, &head).await?;
+            let step = Step::Part(Parting { last_writer: Some(after), ..Parting::default() });
+            end(self.site, self.vm, vec![Held { disk: wanted.disk.clone(), token: first }], step).await?;
+            head = self.operator.head_of(&wanted.disk).await?;
         }
         self.attach(wanted, token, mode, &head).await
     }

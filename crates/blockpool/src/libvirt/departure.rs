@@ -4,7 +4,7 @@ use super::domain::{Domain, Layer, Uuid};
 use super::files::Files;
 use super::notes::Stage;
 use super::save_file::stamp_for_unstamped;
-use super::stamp::{Stamp, Way};
+use super::stamp::Stamp;
 use crate::commands::Parting;
 use crate::manager::ending::end_each;
 use crate::manager::ledger::{Held, Step};
@@ -26,8 +26,11 @@ pub async fn release(site: &Site, domain: &Domain, files: &Files, reason: &str) 
     let may_have_copy =
         domain.stamp.serial.is_some_and(|serial| site.ledger.may_have_copy(&domain.uuid, serial).unwrap_or(true));
     let shared = if is_save && !may_have_copy { version_of_shared(site, domain).await } else { None };
+    let is_orderly = matches!(reason, "saved" | "migrated" | "shutdown");
     let has_never_run = |stage| match stage {
-        Stage::Restoring => true,
+        Stage::Restoring => !is_orderly,
+        Stage::Copying => !is_orderly && domain.announcement.is_some(),
+        Stage::Running => false,
         Stage::Booting => reason == "failed",
         // The watcher removes the announcement as soon as the restore has ended.
         Stage::Resumed => reason == "failed" && domain.announcement.is_some(),
@@ -53,7 +56,7 @@ async fn version_of_shared(site: &Site, domain: &Domain) -> Option<u64> {
 /// A run has left tokens if the hook was not told of its end. That may have been the save which is now to be restored.
 pub async fn end_earlier_run(site: &Site, vm: &Uuid, saved: Option<&Stamp>) -> Result<()> {
     let step = |held: &Held| Parting { last_writer: saved.and_then(|it| unconfirmed(it, held)), ..Parting::default() };
-    end_run(site, vm, |stage| stage == Stage::Restoring, |held| Step::Part(step(held))).await
+    end_run(site, vm, |stage| matches!(stage, Stage::Restoring | Stage::Copying), |held| Step::Part(step(held))).await
 }
 
 /// No memory with a serial number is resumed after the bare token, unless the operator confirms the save.
@@ -70,6 +73,14 @@ async fn end_run(
     site.ledger.forget_run(vm)?;
     let unstarted = site.ledger.unstarted(vm)?;
     let undo = |held: &Held| unstarted.partings.get(&held.token).filter(|_| has_never_run(unstarted.stage)).copied();
+    let may_be_reserved = matches!(unstarted.stage, Stage::Restoring | Stage::Copying | Stage::Running);
+    let step = |held: &Held| match step(held) {
+        step if !may_be_reserved => step,
+        Step::Part(parting) => Step::Part(Parting { ends_reservation: true, ..parting }),
+        // The next boot makes any reset that is due.
+        Step::Retire | Step::RetireUncovered => Step::Part(Parting { ends_reservation: true, ..Parting::default() }),
+        step => step,
+    };
     let steps =
         site.ledger.held(vm)?.into_iter().map(|held| (undo(&held).map_or_else(|| step(&held), Step::Part), held));
     end_each(site, vm, steps.collect()).await?;
@@ -93,12 +104,7 @@ fn step_for(
     let stamp = unique.or(Some(&domain.stamp).filter(|stamp| stamp.token(disk) == Some(*token)));
     let memory = source.and(stamp).and_then(|stamp| stamp.token(disk).zip(stamp.memory(disk)));
     let memory = memory.map(|(stamped, memory)| shared.map_or(stamped, |shared| Token(memory.0 ^ shared)));
-    let is_being_copied_to =
-        domain.announcement.as_ref().is_some_and(|it| it.way == Way::Migration && it.from.token(disk).is_none());
     Step::Part(match reason {
-        "failed" | "destroyed" if is_being_copied_to => {
-            Parting { last_writer: Some(domain.uuid.failed_copy()), ..ended }
-        }
         // Only this says that the source has not run since it sent its memory (A6). The destination has no token of a disk
         // that was unplugged, so an incoming one is a stray copy's.
         "migrated" if source.is_some() => return Step::Handover,
@@ -110,7 +116,9 @@ fn step_for(
         // Before 10.5 libvirt gives no reason, also for a save.
         "-" => Parting { last_writer: memory, may_be_saved: memory.is_some(), ..ended },
         // A libvirt that has died at the end of a save says one of these afterwards.
-        "unknown" | "crashed" | "daemon" => Parting { last_writer: unconfirmed(&domain.stamp, held), ..ended },
+        "unknown" | "crashed" | "daemon" => {
+            Parting { last_writer: unconfirmed(&domain.stamp, held), may_be_saved: memory.is_some(), ..ended }
+        }
         "from-snapshot" | "from snapshot" => Parting { last_writer: Some(domain.uuid.ended_for_snapshot()), ..ended },
         _ => ended,
     })

@@ -7,6 +7,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+pub const RUNNING: &str = "run/libvirt/qemu";
+
 /// Those of one VM.
 pub struct Files {
     root: PathBuf,
@@ -22,8 +24,8 @@ impl Files {
         Files {
             definition: root.join(format!("etc/libvirt/qemu/{name}.xml")),
             root: root.into(),
-            status: root.join(format!("run/libvirt/qemu/{name}.xml")),
-            pid: root.join(format!("run/libvirt/qemu/{name}.pid")),
+            status: root.join(format!("{RUNNING}/{name}.xml")),
+            pid: root.join(format!("{RUNNING}/{name}.pid")),
             snapshots: root.join(format!("var/lib/libvirt/qemu/snapshot/{name}")),
             managed_save: root.join(format!("var/lib/libvirt/qemu/save/{name}.save")),
         }
@@ -66,9 +68,19 @@ impl Files {
 
 /// The VM's living process.
 pub fn qemu_of(root: &Path, uuid: &str) -> Option<i32> {
-    let paths = fs::read_dir(root.join("run/libvirt/qemu")).ok()?.flatten().map(|entry| entry.path());
-    let files = paths.filter(|path| path.extension().is_some_and(|ending| ending == "pid"));
-    files.filter_map(|path| text_of(&path).ok()?.trim().parse().ok()).find(|pid| is_qemu_of(*pid, uuid))
+    of_running_vms(root, "pid").filter_map(|(_, text)| text.trim().parse().ok()).find(|pid| is_qemu_of(*pid, uuid))
+}
+
+/// The name of a running VM that has this export.
+pub fn vm_with_export(root: &Path, export: &str) -> Option<String> {
+    of_running_vms(root, "xml").find(|(_, xml)| xml.contains(&format!("name='{export}'"))).map(|(name, _)| name)
+}
+
+/// Each VM's name, and the text of its file with this ending.
+fn of_running_vms(root: &Path, ending: &str) -> impl Iterator<Item = (String, String)> {
+    let paths = fs::read_dir(root.join(RUNNING)).into_iter().flatten().flatten().map(|entry| entry.path());
+    let files = paths.filter(move |path| path.extension().is_some_and(|it| it == ending));
+    files.filter_map(|path| Some((path.file_stem()?.to_str()?.to_owned(), text_of(&path).ok()?)))
 }
 
 pub fn is_qemu_of(pid: i32, uuid: &str) -> bool {

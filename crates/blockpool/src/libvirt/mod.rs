@@ -12,6 +12,7 @@ mod disk_xml;
 mod domain;
 mod files;
 mod hook;
+mod newcomers;
 mod notes;
 mod plug;
 mod resize;
@@ -21,6 +22,8 @@ mod virsh;
 mod vouching;
 mod wanted;
 mod watch;
+
+pub use newcomers::expect_vm;
 
 use crate::commands::Parting;
 use crate::manager::background::logged;
@@ -98,6 +101,16 @@ pub enum Command {
         #[arg(long, default_value = "/")]
         root: PathBuf,
     },
+    /// Have the VM that gets DISK@NAME watched
+    #[command(hide = true)]
+    AwaitVm {
+        disk: String,
+        name: String,
+        token: Token,
+        /// Where run/libvirt is
+        #[arg(long, default_value = "/")]
+        root: PathBuf,
+    },
     /// Begin to watch the running VMs that a release before 0.3.0 has started
     #[command(hide = true)]
     WatchOlder,
@@ -123,6 +136,9 @@ impl Command {
             Command::Resize { vm, disk, size } => resize::resize(config, &vm, &disk, size).await?,
             Command::Watch { vm, number, incoming, root } => {
                 logged(watch::watch(config, &vm, &root, number, incoming).await)?
+            }
+            Command::AwaitVm { disk, name, token, root } => {
+                logged(newcomers::await_vm(&Site::load(config, Manager::Libvirt)?, &root, &disk, &name, token).await)?
             }
             Command::WatchOlder => watch::start_for_older_vms(&Site::load(config, Manager::Libvirt)?)?,
             Command::Retry => logged(ending::retry(config, Manager::Libvirt).await)?,

@@ -41,6 +41,10 @@ pub enum Stage {
     Restoring,
     /// That has succeeded, but a later hook may still fail the restore.
     Resumed,
+    /// A migration copies the VM's storage. Its tokens are only reserved, so that it can be repeated after any failure.
+    Copying,
+    /// The guest has run with reserved tokens: after such a migration, or since libvirt died before it called `started`.
+    Running,
 }
 
 #[derive(Deserialize)]

@@ -28,7 +28,10 @@ pub async fn plug(config: &Path, vm: &str, request: &DiskXml, is_persistent: boo
 
     // The VM has had this disk before, if it has been unplugged. It then gets back what it has written.
     let earlier = Vec::from_iter(site.ledger.held(&uuid)?.into_iter().filter(|earlier| earlier.disk == *disk));
-    end(&site, &uuid, earlier.clone(), Step::Detach).await?;
+    // They stay in the ledger until this has succeeded, since nothing else says whose the disk is.
+    for Held { token, .. } in &earlier {
+        operator.detach(disk, *token).await?;
+    }
     operator.ensure_can_start(disk).await?;
     let head = operator.head_of(disk).await?;
     let is_its_own = earlier.iter().any(|earlier| head.attachments.last_writer == Some(earlier.token));
@@ -54,10 +57,15 @@ pub async fn plug(config: &Path, vm: &str, request: &DiskXml, is_persistent: boo
         // A libvirt that has died meanwhile may have given it to the guest.
         let after = virsh::live_xml(&uuid).ok().and_then(|xml| Domain::parse(&xml).ok());
         let is_refused = after.is_some_and(|domain| site.named_sources(&domain).all(|it| it.disk != *disk));
-        let steps = undo.take().into_iter().map(|(step, held)| (if is_refused { step } else { Step::Detach }, held));
+        let undo = undo.take();
+        let steps = undo.iter().map(|(step, held)| (if is_refused { *step } else { Step::Detach }, held.clone()));
         end_each(&site, &uuid, steps.collect()).await?;
+        if let Some((_, last_writer)) = undo.last().filter(|_| is_its_own && !is_refused) {
+            site.ledger.hold(&uuid, last_writer)?;
+        }
         return Err(error);
     }
+    end(&site, &uuid, earlier, Step::Detach).await?;
     watch::start(&site, &uuid, Path::new("/"), false)
         .and_then(|()| watch::restamp(&site, &uuid, site.ledger.watcher(&uuid)?.context("it has ended")?))
         .map(drop)

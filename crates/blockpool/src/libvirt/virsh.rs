@@ -32,6 +32,10 @@ pub fn is_running(vm: &Uuid) -> Result<bool, VirshError> {
     Ok(!state(vm)?.starts_with("shut off"))
 }
 
+pub fn guest_runs(vm: &Uuid) -> Result<bool, VirshError> {
+    Ok(state(vm)?.starts_with("running"))
+}
+
 /// For a migration's destination, whether that has yet to finish.
 pub fn is_arriving(vm: &Uuid) -> Result<bool, VirshError> {
     Ok(matches!(&*state(vm)?, "paused (starting up)" | "paused (migrating)"))
@@ -91,7 +95,7 @@ pub fn live_xml(vm: &Uuid) -> Result<String, VirshError> {
 
 /// QEMU flushes when it pauses a VM. One virsh does both steps, so the VM goes on even if this process is killed.
 pub fn flush_disks(vm: &Uuid) -> Result<(), VirshError> {
-    if !state(vm)?.starts_with("running") {
+    if !guest_runs(vm)? {
         return Ok(());
     }
     run(&[&format!("suspend --domain {vm}; resume --domain {vm}")], "").map(drop)

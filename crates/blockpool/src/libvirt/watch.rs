@@ -3,6 +3,7 @@
 use super::admission::{bitmap_refusal, has_bitmaps};
 use super::domain::{Domain, Layer, Uuid};
 use super::files::Files;
+use super::notes::{Stage, Unstarted};
 use super::stamp::Stamp;
 use super::virsh::{self, Event, Events, VirshError};
 use super::wanted::Wanted;
@@ -151,11 +152,13 @@ impl Watcher<'_> {
     async fn keep_stamp(&mut self) -> Result<()> {
         let (site, vm) = (self.site, self.vm);
         let mut events = Events::of(vm)?;
+        self.end_reservations().await?;
         let mut serial = self.catch_up(site.ledger.uncopied(vm)?)?;
         let files = Files::of(self.root, &live_domain(vm)?.name);
         // virsh doesn't say when it has begun to listen.
         let (mut may_have_missed, mut has_news, mut followed) = (true, true, None);
         while self.is_wanted()? {
+            self.end_reservations().await?;
             // No event tells of a snapshot of the disks alone.
             if let change = files.last_change()
                 && (has_news || change.is_some() && change != followed)
@@ -185,6 +188,26 @@ impl Watcher<'_> {
                     site.ledger.set_uncopied(vm, if may_have_missed { self.catch_up(serial)? } else { serial })?;
                     return Err(error.into());
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// Once the guest runs, no earlier memory fits its disks.
+    async fn end_reservations(&self) -> Result<()> {
+        let (ledger, vm) = (&self.site.ledger, self.vm);
+        let may_be_reserved = || anyhow::Ok(matches!(ledger.unstarted(vm)?.stage, Stage::Restoring | Stage::Copying));
+        // `started` may come between the first two looks.
+        if may_be_reserved()? && virsh::guest_runs(vm)? && may_be_reserved()? && self.is_wanted()? {
+            ledger.note_unstarted(vm, &Unstarted { stage: Stage::Running, ..Unstarted::default() })?;
+        }
+        if ledger.unstarted(vm)?.stage == Stage::Running {
+            let (held, operator) = (ledger.held(vm)?, self.site.operator().await?);
+            for Held { disk, token } in held {
+                operator.end_reservation(&disk, token).await?;
+            }
+            if self.is_wanted()? {
+                ledger.drop_unstarted(vm)?;
             }
         }
         Ok(())

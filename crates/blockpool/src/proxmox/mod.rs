@@ -6,6 +6,7 @@ mod naming;
 mod node;
 mod resize;
 mod storage;
+mod unplugged;
 mod volume;
 mod watch;
 
@@ -106,6 +107,9 @@ impl Command {
 
 async fn answer(site: &Site, Place { root, storage }: Place, call: Call) -> Result<Value> {
     let node = Node::at(root);
+    if let Call::Storage(storage::Call::Free { volume }) = &call {
+        unplugged::detach_if_unplugged(site, &node, &storage.volume(volume.clone())).await?;
+    }
     match call {
         Call::Locate { volume, snapshot } => return locate(site, &storage.volume(volume), snapshot.as_deref()),
         Call::Storage(call) if call.changes_names() => {

@@ -60,16 +60,20 @@ impl Node {
 
     /// The running VM that has the volume open, and QEMU's name for that connection.
     pub fn client_of(&self, volume: &Volume) -> Result<Option<(VmId, String)>> {
-        let in_uri = format!("/{}?", volume.export(None));
         for vm in self.running_users_of(volume)? {
-            let all = Monitor::connect(&self.monitor_of(vm))?.run("query-named-block-nodes", json!({}))?;
-            let mut clients = all.as_array().into_iter().flatten().filter(|it| it["drv"] == "nbd");
-            let ours = clients.find(|it| it["file"].as_str().is_some_and(|uri| uri.contains(&in_uri)));
-            if let Some(name) = ours.and_then(|it| it["node-name"].as_str()) {
-                return Ok(Some((vm, name.into())));
+            if let Some(name) = self.connection_of(vm, volume)? {
+                return Ok(Some((vm, name)));
             }
         }
         Ok(None)
+    }
+
+    pub fn connection_of(&self, vm: VmId, volume: &Volume) -> Result<Option<String>> {
+        let in_uri = format!("/{}?", volume.export(None));
+        let all = Monitor::connect(&self.monitor_of(vm))?.run("query-named-block-nodes", json!({}))?;
+        let mut clients = all.as_array().into_iter().flatten().filter(|it| it["drv"] == "nbd");
+        let ours = clients.find(|it| it["file"].as_str().is_some_and(|uri| uri.contains(&in_uri)));
+        Ok(ours.and_then(|it| it["node-name"].as_str()).map(Into::into))
     }
 
     pub fn monitor_of(&self, vm: VmId) -> PathBuf {
@@ -82,12 +86,16 @@ impl Node {
 
     /// Whether that process is the QEMU of a VM whose configuration is here.
     pub fn is_own_vm(&self, pid: i32) -> Result<bool> {
+        Ok(self.vm_with_process(pid)?.is_some())
+    }
+
+    pub fn vm_with_process(&self, pid: i32) -> Result<Option<VmId>> {
         for vm in self.vms()? {
             if self.lock_of(vm)?.is_some_and(|lock| lock.pid == Pid::from_raw(pid)) {
-                return Ok(true);
+                return Ok(Some(vm));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// QEMU locks its PID file for as long as it lives.

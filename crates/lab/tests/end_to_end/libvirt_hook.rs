@@ -126,7 +126,8 @@ impl<'a> Libvirt<'a> {
         _ = fs::remove_file(self.folder.join("metadata"));
         self.put("events", "");
         self.put("devices", &self.devices);
-        self.put("state", if operations.contains(&"migrate") { "paused (migrating)" } else { "running (booted)" });
+        let is_migration = operations.contains(&"migrate");
+        self.put("state", if is_migration { "paused (migrating)" } else { "paused (starting up)" });
         for operation in operations {
             let answer = self.call(&xml, operation, "-").start().finish();
             if !answer.status.success() {
@@ -134,6 +135,9 @@ impl<'a> Libvirt<'a> {
                 return Err(answer.stderr);
             }
             xml = if answer.stdout.is_empty() { xml } else { answer.stdout };
+        }
+        if !is_migration && operations.last().is_none_or(|last| *last == "started") {
+            self.put("state", "running (booted)");
         }
         Ok(xml)
     }

@@ -23,4 +23,5 @@ scripts! {
     idle_tcp_vm_loses_disk_to_attach, [Qemu], Fixed;
     image_delete_misses_idle_vm, [Qemu], Fixed;
     delete_ignores_readers, [], Open("deleted under its reader");
+    image_delete_misses_idle_reader, [], Fixed;
 }

@@ -119,4 +119,14 @@ scripts! {
     revert_resets_redefined_desktop, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     save_right_after_start_is_refused, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    blockcopy_from_local_disk_loses_save, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    repeated_plug_resets_own_disk, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    resumed_restore_stays_unstarted, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    rollout_resets_unrecorded_save, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    crashed_storage_migration_cannot_be_repeated, [Namespaces, Qemu], Fixed;
 }

@@ -10,4 +10,5 @@ scripts! {
     reader_reaches_next_template, [Qemu], Fixed;
     task_takes_volume_during_restart, [Qemu], Fixed;
     start_on_former_target_hangs, [Qemu], Fixed;
+    ejected_volume_cannot_be_freed, [Qemu], Fixed;
 }

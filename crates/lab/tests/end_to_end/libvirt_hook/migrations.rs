@@ -168,3 +168,26 @@ fn a_vm_that_is_copied_back_to_its_first_disk_is_saved_and_restored() {
     libvirt.launch(Some("restore"), &libvirt.save()).unwrap();
     libvirt.assert_writes(1);
 }
+
+#[test]
+fn a_migration_that_copies_storage_can_be_repeated_after_its_destination_has_died() {
+    let cluster = cluster();
+    let [dead, destination] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    dead.launch(Some("migrate"), "").unwrap();
+    destination.launch(Some("migrate"), "").unwrap();
+    destination.finish_migration();
+    destination.launch(Some("restore"), &destination.save()).unwrap();
+    destination.assert_writes(1);
+}
+
+#[test]
+fn a_vm_that_gets_its_first_disk_by_a_copy_is_saved_and_restored() {
+    let cluster = cluster();
+    let (libvirt, disk) = (Libvirt::new(&cluster, 0, &DISKS[..1]), DISKS[0]);
+    libvirt.calls("", &[]).unwrap();
+    cluster.ok(&format!("disk attach {disk} --host host-0 --as vm"));
+    libvirt.put("run/libvirt/qemu/vm.xml", &format!("<source protocol='nbd' name='{disk}@vm'>"));
+    let token = cluster.current_token(disk).to_string();
+    libvirt.blockpool(&["await-vm", disk, "vm", &token, "--root"]).arg(&libvirt.folder).succeeds();
+    libvirt.launch(Some("restore"), &libvirt.save()).unwrap();
+}

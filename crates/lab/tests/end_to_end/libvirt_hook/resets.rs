@@ -218,3 +218,30 @@ fn a_definition_that_is_made_from_live_xml_loses_its_stamp() {
     libvirt.tell("lifecycle", "Defined Updated");
     wait_until("the stamp is removed", || !libvirt.folder.join("etc/libvirt/qemu/vm.xml").exists());
 }
+
+#[test]
+fn a_refused_plug_does_not_cost_a_vm_what_it_has_written() {
+    let cluster = cluster_of_clones();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.start();
+    libvirt.assert_writes(1);
+    ["devices", "device"].iter().for_each(|file| libvirt.put(file, ""));
+    let mut plug = libvirt.blockpool(&["plug", "--as", "vm", "--", VM, DISKS[0]]);
+    assert!(plug.fails().contains("the target is in use"));
+    fs::remove_file(libvirt.folder.join("device")).unwrap();
+    plug.succeeds();
+    assert_eq!(bytes_of_disks(&cluster)[0], 1);
+}
+
+#[test]
+fn a_rollout_waits_for_a_save_that_libvirt_has_not_told_of() {
+    let cluster = cluster_of_clones();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.start();
+    libvirt.assert_writes(1);
+    libvirt.release("crashed");
+    wait_until("the disk is detached", || is_detached(&cluster));
+    cluster.import("later", &[102; MIB as usize]);
+    cluster.ok(&format!("disk reset {} --to later", DISKS[0]));
+    assert_eq!(bytes_of_disks(&cluster)[0], 1);
+}

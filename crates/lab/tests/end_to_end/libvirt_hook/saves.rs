@@ -398,3 +398,17 @@ fn a_managed_save_from_before_the_first_stamp_is_restored_and_no_other_unstamped
     assert_refused(restore("other"), "names no token");
     restore(&managed).unwrap();
 }
+
+#[test]
+fn a_guest_that_runs_without_the_call_of_started_outdates_its_save() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.start();
+    let older = libvirt.save();
+    libvirt.calls(&libvirt.xml(&older), &["restore", "prepare"]).unwrap();
+    libvirt.put("state", "running (unpaused)");
+    libvirt.assert_writes(1);
+    let newer = libvirt.save();
+    assert_refused(libvirt.launch(Some("restore"), &older), CHANGED);
+    libvirt.launch(Some("restore"), &newer).unwrap();
+}
