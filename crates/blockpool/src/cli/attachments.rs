@@ -10,6 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
 use std::pin::pin;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -24,9 +25,14 @@ const LAST_CHANCE: Duration = Duration::from_secs(2);
 /// Shells add this to the number of the signal that has ended a command.
 const SIGNALLED: i32 = 128;
 
-pub async fn run(operator: &Operator, config: &Config, command: AttachmentCommand) -> Result<ExitCode> {
+pub async fn run(
+    operator: &Operator,
+    config: &Config,
+    config_path: &Path,
+    command: AttachmentCommand,
+) -> Result<ExitCode> {
     match command {
-        AttachmentCommand::Attach(arguments) => attach(operator, config, arguments).await?,
+        AttachmentCommand::Attach(arguments) => attach(operator, config, config_path, arguments).await?,
         AttachmentCommand::Detach { disk, token } => operator.detach(&disk, token).await?,
         AttachmentCommand::Handover { disk, token, to } => {
             if let Some(incoming) = to {
@@ -49,15 +55,18 @@ fn options_for(target: &AttachTarget, config: &Config) -> Result<AttachOptions> 
     Ok(AttachOptions { host: host.clone(), force: target.force, ..AttachOptions::default() })
 }
 
-async fn attach(operator: &Operator, config: &Config, arguments: AttachArguments) -> Result<()> {
+async fn attach(operator: &Operator, config: &Config, config_path: &Path, arguments: AttachArguments) -> Result<()> {
     let AttachArguments { target, name, incoming, from, after, multi_conn, json } = arguments;
     let mode = match after {
         Some(after) => AttachMode::Resume { after },
         None if incoming => AttachMode::Incoming { from },
         None => AttachMode::Start,
     };
-    let options = AttachOptions { name, mode, multi_conn, ..options_for(&target, config)? };
+    let options = AttachOptions { name: name.clone(), mode, multi_conn, ..options_for(&target, config)? };
     let attached = operator.attach(&target.disk, options).await?;
+    if let Some(name) = &name {
+        crate::libvirt::expect_vm(config_path, &attached.host, &target.disk, name, attached.token)?;
+    }
     if !if json { print::json(&attached) } else { print::text(&attached.uri) } {
         bail!("disk {} is attached as {}, but its URI can't be printed", target.disk, attached.token);
     }

@@ -60,6 +60,7 @@ pub async fn for_restore(
 }
 
 pub async fn for_migration(
+    site: &Site,
     operator: &Operator,
     vm: &Uuid,
     wanted: &Wanted,
@@ -71,7 +72,10 @@ pub async fn for_migration(
     let Some(source) = source.token(disk) else {
         // The migration copies the storage to it.
         let is_new = !head.marks.used && head.content_since <= 1;
-        let has_failed_copy = head.attachments.last_writer == Some(vm.failed_copy());
+        // The VM doesn't run here, so a token on this host is that of a try which has ended.
+        let here = operator.id_of_host(&site.host).await?;
+        let has_failed_copy =
+            head.attachments.last_writer == Some(vm.failed_copy()) && head.attachments.iter().all(|it| it.host == here);
         ensure!(
             head.attachments.is_empty() && is_new || has_failed_copy,
             "the XML of the VM that migrates names no token of disk {disk}, so it may have lost that disk; make the file \

@@ -43,7 +43,7 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
                 admission::for_restore(site, &operator, domain, disk, &head, from).await?
             }
             Some(Announcement { way: Way::Migration, from }) => {
-                return Ok((admission::for_migration(&operator, vm, wanted, &head, from).await?, head));
+                return Ok((admission::for_migration(site, &operator, vm, wanted, &head, from).await?, head));
             }
         };
         operator.ensure_can_start(disk).await.map(|()| (mode, head))

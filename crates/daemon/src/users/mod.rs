@@ -104,7 +104,8 @@ impl Users {
             (it.process, &it.export) == (note.process, &note.export)
                 && it.reading.is_some_and(|then| then.machine == now.machine && (it.disk, then) != (note.disk, now))
         };
-        self.state().users.values().find(|it| it.is_awaited && differs(&it.note)).map(|it| it.note.clone())
+        let earlier = self.state().users.values().find(|it| it.is_awaited && differs(&it.note))?.note.clone();
+        note.process.is_none_or(Process::reconnects_unasked).then_some(earlier)
     }
 
     /// For a client whose connection an earlier daemon may have ended.

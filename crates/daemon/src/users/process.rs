@@ -16,6 +16,19 @@ impl Process {
         Some(Process { pid, started: stat.starttime })
     }
 
+    pub fn is_qemu(self) -> bool {
+        self.program().is_some_and(|name| name.starts_with("qemu") || name == "kvm")
+    }
+
+    /// Whether it is an NBD client that hides a lost connection from its user. Any other program opens an export anew.
+    pub fn reconnects_unasked(self) -> bool {
+        self.is_qemu() || self.program().is_none_or(|name| matches!(&*name, "nbd-client" | "nbdkit"))
+    }
+
+    fn program(self) -> Option<String> {
+        Some(procfs::process::Process::new(self.pid).and_then(|it| it.stat()).ok()?.comm)
+    }
+
     /// A failure to look, as for lack of descriptors, doesn't show that it has ended.
     pub fn has_ended(self) -> bool {
         match procfs::process::Process::new(self.pid).and_then(|it| it.stat()) {

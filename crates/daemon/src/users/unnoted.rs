@@ -47,11 +47,10 @@ fn notes_of(disk: &DiskRecord, all: &Attachments, host: HostId, qemus: &[(Proces
 /// Each QEMU that was given this socket, with each word of its command line that may be an export with a token.
 fn qemus_at(socket: &Path) -> Vec<(Process, String)> {
     let exports_of = |process: procfs::process::Process| {
-        process.stat().ok().filter(|stat| stat.comm.starts_with("qemu") || stat.comm == "kvm")?;
+        let qemu = Process::with_pid(process.pid).filter(|it| it.is_qemu())?;
         let line = Some(process.cmdline().ok()?.join(" ")).filter(|line| line.contains(&*socket.to_string_lossy()))?;
-        let (process, words) =
-            (Process::with_pid(process.pid)?, line.split(|it: char| !it.is_alphanumeric() && !"._-@".contains(it)));
-        Some(Vec::from_iter(words.filter(|word| word.contains('@')).map(|word| (process, word.to_owned()))))
+        let words = line.split(|it: char| !it.is_alphanumeric() && !"._-@".contains(it));
+        Some(Vec::from_iter(words.filter(|word| word.contains('@')).map(|word| (qemu, word.to_owned()))))
     };
     procfs::process::all_processes().into_iter().flatten().flatten().filter_map(exports_of).flatten().collect()
 }

@@ -172,8 +172,8 @@ fn a_vm_that_is_copied_back_to_its_first_disk_is_saved_and_restored() {
 #[test]
 fn a_migration_that_copies_storage_can_be_repeated_after_its_destination_has_died() {
     let cluster = cluster();
-    let [dead, destination] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
-    dead.launch(Some("migrate"), "").unwrap();
+    Libvirt::new(&cluster, 1, &DISKS).launch(Some("migrate"), "").unwrap();
+    let destination = Libvirt::new(&cluster, 1, &DISKS);
     destination.launch(Some("migrate"), "").unwrap();
     destination.finish_migration();
     destination.launch(Some("restore"), &destination.save()).unwrap();
