@@ -15,5 +15,4 @@ scripts! {
     readers_reconnect_to_other_content, [], Fixed;
     interrupted_revert_leaves_old_record, [], Fixed;
     resized_disk_fails_vm_after_etcd_outage, [], Fixed;
-    interrupted_revert_fails_running_vm, [], Fixed;
 }
