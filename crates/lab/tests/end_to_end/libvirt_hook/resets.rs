@@ -241,7 +241,7 @@ fn a_rollout_waits_for_a_save_that_libvirt_has_not_told_of() {
     libvirt.assert_writes(1);
     libvirt.release("crashed");
     wait_until("the disk is detached", || is_detached(&cluster));
-    cluster.import("later", &[102; MIB as usize]);
+    cluster.import("later", &[102; MIB]);
     cluster.ok(&format!("disk reset {} --to later", DISKS[0]));
     assert_eq!(bytes_of_disks(&cluster)[0], 1);
 }
