@@ -4,4 +4,7 @@
 
 **Cause,** at f518cb3a. `while_closed` in crates/disk/src/procedures/queries.rs gives a finding only after a `look`, and `witness` fails without etcd. That is so even when the array has just confirmed a head which etcd is known to have had.
 
-**Open,** and untried. The script of this name shows it.
+**Open.** The script of this name shows it. Nothing has been built.
+
+The array's word alone would give old reads if the array went back just after a takeover (P12). [A lone owner](../an-owner-without-a-peer.md) is safe from that because takers give it notice.
+No taker knows of a closed disk's readers, so every VM's start would have to wait 3 s. What remains is for a lasting reader to take a lone head.

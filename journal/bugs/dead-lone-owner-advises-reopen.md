@@ -4,7 +4,7 @@
 
 **Cause.** The list of disks knew only rescue files as stand-ins for the holders, and not a lone owner's base (S15).
 
-**Fix.** `Glance::is_rescued` counts both, so `status`, `disk list`, `disk reopen`, `disk delete` and `recover` agree with the hosts.
+**Fix.** `Glance::is_rescued` counts both, so `status`, `disk list`, `disk reopen` and `recover` agree with the hosts.
 
 **Test.** The script of this name.
 

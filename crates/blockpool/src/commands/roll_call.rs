@@ -82,7 +82,8 @@ impl Operator {
             let Some(called) = called? else { return Ok(()) };
             silent.0.push(called);
         }
-        if holders.is_empty() || Glance::at(&self.array).is_rescued(disk, head).await {
+        // A delete gives a lone owner no notice (S15).
+        if holders.is_empty() || !head.is_alone && Glance::at(&self.array).is_rescued(disk, head).await {
             return Ok(());
         }
         self.doubt_forgotten(&mut silent, &holders).await;

@@ -33,7 +33,11 @@ pub(crate) async fn query(disk: &Disk, query: &Query) -> Option<(Head, Finding)>
                 Some(head) => match head.tenure {
                     Tenure::Deleted => return Some(None),
                     Tenure::Closed => Box::pin(while_closed(disk, head, query)).await,
-                    Tenure::Open { owner, .. } if owner == disk.io.me => Some(as_owner(disk, head.epoch, query).await),
+                    Tenure::Open { owner, .. } if owner == disk.io.me => {
+                        // Otherwise a handshake has brought back a head whose end this host has forgotten (S8).
+                        let has_log = disk.state().epochs().any(|epoch| epoch == head.epoch);
+                        if has_log { Some(as_owner(disk, head.epoch, query).await) } else { None }
+                    }
                     Tenure::Open { owner, .. } => through_owner(disk, head, owner, query).await,
                 },
             };

@@ -90,6 +90,23 @@ fn a_migration_leaves_the_disk_with_a_source_that_lacks_etcd() {
     rig.write(client, 0, 4);
 }
 
+#[test]
+fn a_reader_is_served_although_its_handshake_names_its_host_as_a_former_owner() {
+    let (mut rig, disk, client) = running(3, Rig::create);
+    let old = rig.etcd.clone();
+    rig.disconnect(client);
+    let client = rig.attach(1, disk);
+    rig.write(client, 0, 4);
+    rig.disconnect(client);
+    rig.command(1, disk, Command::Drain).unwrap();
+    rig.run(70);
+    assert_eq!(rig.hosts[0].as_ref().unwrap().known_head(disk), None);
+    let present = std::mem::replace(&mut rig.etcd, old);
+    let reader = rig.connect(0, disk, None);
+    rig.etcd = present;
+    assert!(rig.reads_within(5, reader, 4));
+}
+
 fn alone() -> (Rig, DiskId, Client) {
     let (mut rig, disk, client) = running(2, Rig::create);
     rig.write(client, 0, 4);

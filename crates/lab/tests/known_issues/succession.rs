@@ -20,6 +20,8 @@ scripts! {
     migration_from_host_without_etcd_hangs_guest, [Namespaces], Fixed;
     #[ignore = "takes a minute, and crates/disk has it in virtual time"]
     first_write_drops_peer_without_etcd, [Namespaces], Fixed;
+    #[ignore = "takes 45 s, and crates/disk has it in virtual time"]
+    former_owners_reader_hangs_after_etcd_outage, [], Fixed;
     recovered_site_cannot_fence_forgotten_host, [], Fixed;
     interrupted_revert_fails_running_vm, [], Fixed;
     reopen_waits_for_fence, [], Open("the reopen fails");
