@@ -53,6 +53,7 @@ mod users;
 
 pub use generation::Generation;
 pub use lost_indexes::MendIndex;
+pub use keeper::find_etcd;
 pub use machine_memory::check as check_memory;
 pub use users::holders_here;
 

@@ -4,7 +4,7 @@ use super::notice;
 use super::recover::{disk_folders, take_array};
 use anyhow::{Result, bail, ensure};
 use blockpool_array::notices::Notices;
-use blockpool_array::{Access, Adoption, Array, Error, manifests};
+use blockpool_array::{Access, Adoption, Array, ArrayConfig, Error, manifests};
 use blockpool_block::{ClusterId, Volume, VolumeId};
 use blockpool_cluster::etcd::{Etcd, Succession, Vacancy};
 use blockpool_config::Config;
@@ -13,6 +13,9 @@ use blockpool_config::Config;
 /// `blockpool recover` to do.
 pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
     let etcd = Etcd::connect_patiently(&config.etcd.urls()?, &config.credentials()?).await?;
+    if !take_over {
+        ensure_is_not_bare(config)?;
+    }
     Array::new(&config.array, None).check_mount().await?;
     if let Some(succession) = Vacancy::find(&etcd).await?.and_then(|vacancy| vacancy.unfinished) {
         put_marker_back_amid(succession, &Array::new(&config.array, None)).await?;
@@ -51,6 +54,17 @@ pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
     }
     let named = etcd.name_cluster(cluster).await?;
     ensure!(named == cluster, "another `blockpool array init` ran meanwhile; run this one again");
+    Ok(())
+}
+
+/// `blockpool init` puts the authority on the array first. A cluster without it could never take a host in.
+fn ensure_is_not_bare(config: &Config) -> Result<()> {
+    let (Some(_), ArrayConfig::Files { directory, .. }) = (&config.etcd.managed, &config.array) else { return Ok(()) };
+    ensure!(
+        std::fs::read_dir(directory)?.flatten().any(|entry| entry.file_name() != "lost+found"),
+        "this folder is empty, and lacks the site's certificate authority; check the mount, or for a new cluster stop \
+         both services on each host, move /var/lib/blockpool and /etc/blockpool/tls away, and run `blockpool init`"
+    );
     Ok(())
 }
 

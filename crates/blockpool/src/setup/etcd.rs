@@ -2,6 +2,7 @@
 
 use super::services;
 use anyhow::{Context, Result, ensure};
+use blockpool_cluster::etcd::{VOTERS, cluster_id_at};
 use blockpool_config::{Config, Managed, Seat};
 use std::net::{IpAddr, TcpStream};
 use std::time::Duration;
@@ -22,6 +23,13 @@ pub async fn reset(config: &Config, first: IpAddr) -> Result<()> {
                  another host's address with --first"
             );
         }
+    } else if let Ok(Seat::Voting { cluster_id, .. }) = managed.seat()
+        && managed.endpoints().is_ok_and(|voters| voters.len() < VOTERS)
+        && cluster_id_at(&Managed::client_url_at(first), &config.credentials()?).await == Some(cluster_id)
+    {
+        eprintln!("blockpool: this host keeps its data, since the etcd at {first} has no quorum without it");
+        drop(lock);
+        return services::start(services::ETCD);
     }
     managed.set_endpoints(&[Managed::client_url_at(first)])?;
     managed.set_seat(&if is_first { Seat::Founding { token: rand::random() } } else { Seat::None })?;

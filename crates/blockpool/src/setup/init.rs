@@ -27,7 +27,7 @@ pub async fn init(address: IpAddr, replicas: Option<usize>, recovers: bool, opti
     services::start(services::ETCD)?;
     services::wait_for_seat(&machine.managed).await?;
     if recovers {
-        recover(&config, Consent { abandon_hosts: true, ..Consent::default() }).await?;
+        recover(&config, Consent { abandon_hosts: true, has_new_authority: true, ..Consent::default() }).await?;
     } else {
         init_array(&config, false).await?;
     }

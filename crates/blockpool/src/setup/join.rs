@@ -62,7 +62,7 @@ async fn resume(machine: &Machine, cluster: &Invitation, authority: &Authority) 
             return Ok(None);
         }
     };
-    let members = etcd.census().await?.endpoints();
+    let members = etcd.urls();
     if !machine.managed.endpoints().is_ok_and(|known| known.iter().any(|url| members.contains(url))) {
         machine.managed.set_endpoints(&members)?;
     }
@@ -102,7 +102,15 @@ async fn set_up(
     // It may have changed since the token was made.
     config.replicas = etcd.replicas().await?.unwrap_or(config.replicas);
     machine.managed.set_superseded(&[])?;
-    machine.write(&config, cluster, authority, &issued, &Seat::None)?;
+    // A host that was forgotten with its certificate kept has kept its member too.
+    etcd.remove_member_of(&config.host()?.name).await.context("can't take this name's former member out of etcd")?;
+    machine.write(
+        &config,
+        &Invitation { endpoints: etcd.urls(), ..cluster.clone() },
+        authority,
+        &issued,
+        &Seat::None,
+    )?;
     Ok((config, etcd))
 }
 
@@ -114,11 +122,16 @@ async fn introduce(config: &Config, cluster: &Invitation, credentials: &Credenti
     ensure!(!credentials.gate.revoked().contains(&serial), EtcdError::Revoked);
     let recorded = notices.keep_certificate(&serial, &config.host()?.name).await;
     recorded.context("can't record the certificate on the array")?;
-    let etcd = Etcd::connect_patiently(&cluster.endpoints, credentials).await.context(
-        "can't reach the cluster; check that this is its array and no copy, and if its hosts have changed since, make \
-         a new token",
-    )?;
+    let mut etcd = Etcd::connect_patiently(&cluster.endpoints, credentials).await;
+    // The seats may have moved since the token was made.
+    if matches!(etcd, Err(EtcdError::Unreachable(_)))
+        && let Some(found) = blockpool_daemon::find_etcd(&Array::new(&config.array, None), credentials).await
+    {
+        etcd = Etcd::connect_patiently(&found.endpoints(), credentials).await;
+    }
+    let etcd = etcd.context("can't reach the cluster; check that this is its array and no copy")?;
     etcd.cluster().await?.ok_or(EtcdError::Empty)?;
+    etcd.set_endpoints(etcd.census().await?.endpoints());
     Ok(etcd)
 }
 

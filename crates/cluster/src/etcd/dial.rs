@@ -20,7 +20,17 @@ const HTTPS_PORT: u16 = 443;
 /// This touches no network: the first request makes the connection.
 pub(super) async fn client(url: &str, credentials: &Credentials) -> Result<Client, EtcdError> {
     // A member that is cut off from its leader then says so at once, and ends its watches.
-    let options = ConnectOptions::new().with_require_leader(true).with_connect_timeout(CONNECTS_WITHIN);
+    client_with(url, credentials, ConnectOptions::new().with_require_leader(true)).await
+}
+
+/// etcd's own id for the cluster of this member, which need have no leader.
+pub async fn cluster_id_at(url: &str, credentials: &Credentials) -> Option<u64> {
+    let mut client = client_with(url, credentials, ConnectOptions::new()).await.ok()?;
+    Some(timeout(CONNECTS_WITHIN, client.status()).await.ok()?.ok()?.header()?.cluster_id())
+}
+
+async fn client_with(url: &str, credentials: &Credentials, options: ConnectOptions) -> Result<Client, EtcdError> {
+    let options = options.with_connect_timeout(CONNECTS_WITHIN);
     if url.starts_with("http://") {
         return Ok(Client::connect([url], Some(options)).await?);
     }

@@ -27,6 +27,7 @@ mod witnesses;
 pub use catalog::{Claim, Claimed, Fate, FormerDisk, Name, Named, Stage};
 pub use certificates::Holding;
 pub use client::Etcd;
+pub use dial::cluster_id_at;
 pub use error::EtcdError;
 pub use membership::{LiveHost, Membership, Roster};
 pub use pruning::FormerName;

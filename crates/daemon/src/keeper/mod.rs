@@ -11,6 +11,8 @@ mod plan;
 mod ports;
 mod scout;
 
+pub use scout::find_etcd;
+
 use crate::process::tell_systemd;
 use anyhow::{Context, Result, anyhow, bail};
 use blockpool_cluster::etcd::{Census, EtcdError, EtcdMember, Quorum, VOTERS, member_name};

@@ -41,13 +41,14 @@ pub async fn run(
             Contact::With(Some(cluster)) => Notices::new(array.clone(), cluster).has_ended().await == Ok(true),
             Contact::With(None) => false,
         };
-        if is_astray && let Some(census) = search(&array, credentials).await {
+        if is_astray && let Some(census) = find_etcd(&array, credentials).await {
             _ = finds.try_send(census);
         }
     }
 }
 
-async fn search(array: &Array, credentials: &Credentials) -> Option<Census> {
+/// Gives the census of the etcd that holds the marker's cluster.
+pub async fn find_etcd(array: &Array, credentials: &Credentials) -> Option<Census> {
     let cluster = array.read_marker().await.ok()??;
     let daemons = Notices::new(array.clone(), cluster).signed_in().await.ok()?;
     let urls = BTreeSet::from_iter(daemons.iter().map(|daemon| Managed::client_url_at(daemon.address.ip())));

@@ -39,4 +39,11 @@ scripts! {
     mistaken_n_starts_first_after_recovery, [], Fixed;
     second_recovery_forgets_stuck_daemons, [], Fixed;
     running_daemon_blesses_older_array, [Namespaces], Fixed;
+    moved_seat_spoils_join_token, [Namespaces], Fixed;
+    array_of_another_user_admits_no_host, [Namespaces], Fixed;
+    rebuilt_site_refuses_former_hosts, [Namespaces], Fixed;
+    restarted_recovery_forgets_paused_daemons, [], Fixed;
+    returning_spares_reset_ends_new_etcd, [Namespaces], Fixed;
+    renumbered_replacement_keeps_dead_member, [Namespaces], Fixed;
+    cluster_on_empty_folder_cannot_invite, [Namespaces], Fixed;
 }
