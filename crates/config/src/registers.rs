@@ -15,7 +15,8 @@ pub fn on_array(config: ArrayConfig) -> Register {
 }
 
 async fn read_array(array: Array) -> Option<Records> {
-    let notices = Notices::new(array.clone(), array.read_marker().await.ok()??);
+    // These notices belong to no cluster. An upgrade needs them while the marker is still an earlier version's.
+    let notices = Notices::of_no_cluster(array);
     let issued = notices.certificates().await.ok()?.iter().filter_map(|it| Some(Holding::parse(it)?.serial)).collect();
     Some(Records { issued, revoked: notices.revocations().await.ok()?.into_iter().collect() })
 }
@@ -27,4 +28,20 @@ pub fn on_own_disk(managed: Managed) -> Register {
         let read = move || Records { issued: managed.issued_serials(), revoked: managed.revoked().unwrap_or_default() };
         async { tokio::task::spawn_blocking(read).await.unwrap_or_default() }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_records_are_read_under_the_previews_marker() {
+        let folder = tempfile::tempdir().unwrap();
+        let hidden = folder.path().join(".blockpool");
+        std::fs::create_dir_all(hidden.join("notices/certificates")).unwrap();
+        std::fs::write(hidden.join("notices/certificates/0a.hv1"), "").unwrap();
+        std::fs::write(hidden.join("marker"), r#"{"version":3,"cluster":1}"#).unwrap();
+        let array = Array::new(&ArrayConfig::Files { directory: folder.path().into(), fence: None }, None);
+        assert_eq!(read_array(array).await.unwrap().issued, ["0a".parse().unwrap()].into());
+    }
 }

@@ -52,8 +52,8 @@ mod testing;
 mod users;
 
 pub use generation::Generation;
-pub use lost_indexes::MendIndex;
 pub use keeper::find_etcd;
+pub use lost_indexes::MendIndex;
 pub use machine_memory::check as check_memory;
 pub use users::holders_here;
 

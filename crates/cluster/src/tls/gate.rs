@@ -73,7 +73,11 @@ impl Gate {
                 gate.note_issued(records.issued);
             })
         }));
-        _ = timeout(LOOKED_UP_WITHIN, async { while reads.next().await.is_some() && !is_known() {} }).await;
+        let looked = timeout(LOOKED_UP_WITHIN, async { while reads.next().await.is_some() && !is_known() {} }).await;
+        // A mount that hangs must not delay each connection that is admitted without it.
+        if looked.is_err() && !self.lists().demands_record {
+            self.lists().registers.clear();
+        }
     }
 
     /// For a connection in either direction, once its handshake is over.

@@ -46,4 +46,10 @@ scripts! {
     returning_spares_reset_ends_new_etcd, [Namespaces], Fixed;
     renumbered_replacement_keeps_dead_member, [Namespaces], Fixed;
     cluster_on_empty_folder_cannot_invite, [Namespaces], Fixed;
+    #[ignore = "needs the programs of the preview"]
+    restart_before_upgrade_ends_etcd, [Namespaces], Fixed;
+    #[ignore = "needs the programs of the preview"]
+    upgrade_on_spare_host_is_refused, [Namespaces], Fixed;
+    hung_mount_blames_etcds_members, [Namespaces, Fuse], Fixed;
+    inviters_lost_mount_stops_join, [Namespaces, Fuse], Fixed;
 }
