@@ -46,7 +46,7 @@ class Disk:
         self.name, self.is_clone = event["disk"], event["clone"]
         self.switches = {"write-through": NEVER, "durable-flush": NEVER}  # since when each is surely on
         self.cleared = 0  # From then on, its home volume has caught up with what a reopen has left.
-        self.host = self.head = None
+        self.host = None
         self.begin([image_value(cell) if self.is_clone else 0 for cell in range(event["cells"])], 0)
 
     def begin(self, values, number):
@@ -289,10 +289,6 @@ class Checker:
             return
         is_through = disk.switches["write-through"] < event["of"]
         duty = P.RELEASED if request["released"] else P.WRITE_THROUGH if is_through else P.DRAINED
-        if where == "folder":  # A new head may begin before batches that were never reported as durable.
-            if not event["head"] or event["head"] != disk.head:
-                disk.seen[where] = [0] * len(marks)
-            disk.head = event["head"]
         complaints, unfenced_since = {}, request["unfenced_since"]
         for cell, (value, oldest) in enumerate(zip(_values(event["got"]), marks)):
             seen = 0 if request["released"] else disk.seen[where][cell]

@@ -38,8 +38,8 @@ class Story:
     def drain(self):
         self.add("drained", of=self.add("drain", disks=["d"]))
 
-    def look(self, value, released=False, unfenced_since=None, where="volume", head="first"):
-        self.add("saw", of=self.add("look", where=where, released=released, unfenced_since=unfenced_since), got=[[value, 1], [0, 1]], head=head)
+    def look(self, value, released=False, unfenced_since=None, where="volume"):
+        self.add("saw", of=self.add("look", where=where, released=released, unfenced_since=unfenced_since), got=[[value, 1], [0, 1]])
 
     def whole(self, kind, first, second, lossless=(), is_calm=False):
         since = self.add("fault", what="power off")
@@ -200,12 +200,12 @@ def folder_goes_back(story, is_wrong):
     return {P.ARRAY_FORWARDS}
 
 
-def new_head_lacks_a_flushed_write(story, is_wrong):
+def folder_lacks_a_flushed_write(story, is_wrong):
     story.add("switch", switch="durable-flush", on=is_wrong)
     old, new = story.write(), story.write()
     story.answer(story.add("flush"))
+    story.look(old, where="folder")
     story.look(new, where="folder")
-    story.look(old, where="folder", head="second")
     return {P.DRAINED}
 
 

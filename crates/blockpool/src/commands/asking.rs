@@ -304,6 +304,7 @@ fn holds_up(trouble: &Trouble, command: &Command) -> bool {
     match command {
         Command::Drain => true,
         Command::Survey | Command::Reopen(_) => false,
+        Command::Flush => !matches!(trouble, Trouble::Unfenced(_) | Trouble::HomeDiffers(_)),
         Command::Delete => matches!(trouble, Trouble::Unfenced(_) | Trouble::NoHolder(_)),
         _ => !matches!(trouble, Trouble::Unfenced(_)),
     }

@@ -121,7 +121,9 @@ impl Claims<'_> {
             if let Some(id) = self.array.unfilled_identity(name).await? {
                 bail!("{}, and run this again", unfilled(name, id));
             }
-            bail!("a volume named {name} already exists on the array; adopt it, or choose another name");
+            bail!(
+                "a volume named {name} already exists on the array; adopt it, or choose another name, or move that file away and run this again"
+            );
         }
         Ok(())
     }

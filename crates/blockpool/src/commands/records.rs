@@ -110,7 +110,10 @@ impl Operator {
             let (name, id, image) = (&disk.name, image.id, &image.volume);
             let unknown =
                 || format!("can't tell whether disk {name} needs image {image}; reopen or delete that disk first");
-            let is_needed = self.images_in_folder(disk).await.with_context(unknown)?.iter().any(|it| it.id == id);
+            let is_needed = match self.images_in_folder(disk).await {
+                Err(_) if self.has_first_images(disk).await => disk.images().any(|held| held == id),
+                images => images.with_context(unknown)?.iter().any(|it| it.id == id),
+            };
             ensure!(!is_needed, "image {image} is in use by disk {name} or one of its snapshots; delete that first");
             Ok(())
         };
@@ -137,6 +140,12 @@ impl Operator {
             users.extend(images.into_iter().filter(|it| !named.contains(&it.id)).map(|image| (disk.clone(), image)));
         }
         Ok(users)
+    }
+
+    /// Only a reset gives a disk another image. If it has had none, even its oldest record names all.
+    async fn has_first_images(&self, disk: &DiskRecord) -> bool {
+        let Ok(heads) = self.heads_of(disk.id).await else { return false };
+        heads.on_array.is_some() && heads.newest().is_some_and(|head| head.content_since == 1)
     }
 
     async fn images_in_folder(&self, disk: &DiskRecord) -> Result<Vec<Image>> {

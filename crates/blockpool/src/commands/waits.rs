@@ -29,15 +29,24 @@ pub(super) struct Wait {
 
 /// Whether the disk takes no writes until its holders or its files are back, or the operator gives them up.
 pub(super) fn stops_disk(trouble: &Trouble) -> bool {
-    matches!(trouble, Trouble::NoHolder(_) | Trouble::NoFolder | Trouble::Damaged(_) | Trouble::WentBack { .. })
+    matches!(
+        trouble,
+        Trouble::NoHolder(_)
+            | Trouble::NoFolder
+            | Trouble::Damaged(_)
+            | Trouble::HomeDiffers(_)
+            | Trouble::WentBack { .. }
+    )
 }
 
 /// For how long a command lets it last before it gives up. None if it passes by itself.
 pub(super) fn patience(trouble: &Trouble) -> Option<Duration> {
     match trouble {
-        Trouble::NoHolder(_) | Trouble::NoFolder | Trouble::Damaged(_) | Trouble::WentBack { .. } => {
-            Some(REJOINED_WITHIN)
-        }
+        Trouble::NoHolder(_)
+        | Trouble::NoFolder
+        | Trouble::Damaged(_)
+        | Trouble::HomeDiffers(_)
+        | Trouble::WentBack { .. } => Some(REJOINED_WITHIN),
         Trouble::Unfenced(_) => Some(FENCED_WITHIN),
         Trouble::PartingWrites => Some(PARTED_WITHIN),
         Trouble::NoEtcd | Trouble::Array(_) | Trouble::Full => Some(MENDED_WITHIN),
@@ -100,6 +109,10 @@ impl Wait {
             Trouble::Damaged(_) => format!(
                 "put the right files back, and the disk goes on by itself; {reopen}; or write the blocks again that \
                  `blockpool disk check {disk}` lists"
+            ),
+            Trouble::HomeDiffers(_) => format!(
+                "put the right files back, and the disk goes on by itself; or write the blocks again that `blockpool disk \
+                 check {disk}` lists; `blockpool disk export {disk} FILE --skip-bad-blocks` gives all others"
             ),
             Trouble::NoFolder => "check that every host has the right array mounted, or put back the folder that \
                                   `blockpool disk list --json` names"

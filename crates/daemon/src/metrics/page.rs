@@ -175,7 +175,12 @@ impl Snapshot {
         let is_damaged = |disk: &DiskStatus| {
             matches!(
                 disk.trouble,
-                Some(disk::Trouble::Damaged(_) | disk::Trouble::NoFolder | disk::Trouble::WentBack { .. })
+                Some(
+                    disk::Trouble::Damaged(_)
+                        | disk::Trouble::HomeDiffers(_)
+                        | disk::Trouble::NoFolder
+                        | disk::Trouble::WentBack { .. }
+                )
             )
         };
         let waits = |disk: &DiskStatus| is_damaged(disk) || matches!(disk.trouble, Some(disk::Trouble::NoHolder(_)));

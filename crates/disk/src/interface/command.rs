@@ -23,7 +23,7 @@ pub enum Command {
     /// Gives `Done` once all that was acknowledged before is durable, and on a plain disk's home volume. A disk with
     /// no writer's connection is then closed.
     Drain,
-    /// The same, but if write-back has to wait for a fence, it is done once all is durable in the folder.
+    /// The same, but if a fence or a bad block holds write-back up, it is done once all is durable in the folder.
     Flush,
     /// Does a closed disk's upkeep, and leaves it closed throughout (D6). An open disk whose owner is gone is taken
     /// over. Gives `Done`.
@@ -135,6 +135,9 @@ pub enum Trouble {
     /// Only a drain waits for this.
     #[error("a client that has ended has left writes that still wait")]
     PartingWrites,
+    /// A sample of the write-backs has failed (D13). Only write-back waits for this.
+    #[error("block {0} of the home volume is not what was written there")]
+    HomeDiffers(u64),
 }
 
 impl From<blockpool_store::Error> for Trouble {
@@ -142,6 +145,7 @@ impl From<blockpool_store::Error> for Trouble {
         match error {
             blockpool_store::Error::Full => Trouble::Full,
             blockpool_store::Error::Array(_) => Trouble::Array(error.to_string()),
+            blockpool_store::Error::HomeDiffers(block) => Trouble::HomeDiffers(block),
             _ => Trouble::Damaged(error.to_string()),
         }
     }

@@ -163,14 +163,14 @@ fn is_swept(state: &State) -> bool {
     state.serving().is_none_or(|owner| owner.swept == owner.marks.as_ref().map(|it| it.counted().view.checkpoint()))
 }
 
-async fn drain(disk: &Disk, waits_for_fence: bool) -> Result<Head> {
+async fn drain(disk: &Disk, needs_volume: bool) -> Result<Head> {
     loop {
         let waiting = disk.wait_for_array(false);
         if check_not_served_elsewhere(disk).await?.tenure != Tenure::Closed {
             own(disk).await?;
         }
         let flushed = durable(disk, Query::Flush).await?;
-        if !waits_for_fence && home::needs_fence(disk, &flushed.0) {
+        if !needs_volume && home::needs_fence(disk, &flushed.0) {
             let (head, position) = confirmed(disk, Query::Flush, flushed).await?;
             raise(disk, &head, Some(position)).await?;
             return Ok(head);
@@ -178,7 +178,13 @@ async fn drain(disk: &Disk, waits_for_fence: bool) -> Result<Head> {
         let (head, position) = if disk.state().last_view.as_ref().is_none_or(|view| view.description().home.is_some()) {
             // Every later owner is asked for the same position, so the drain doesn't wait for what those are given.
             let wanted = Query::WriteBackTo(flushed.1);
-            confirmed(disk, wanted.clone(), durable(disk, wanted).await?).await?
+            let written_back = async { confirmed(disk, wanted.clone(), durable(disk, wanted).await?).await };
+            let is_stopped = |trouble: &Trouble| !needs_volume && matches!(trouble, Trouble::HomeDiffers(_));
+            let stopped = disk.until(|state| Some(Err(state.troubles.job.clone().filter(is_stopped)?.into())));
+            match race(written_back, stopped).await {
+                Err(CommandError::Waits(trouble)) if is_stopped(&trouble) => flushed,
+                written_back => written_back?,
+            }
         } else {
             confirmed(disk, Query::Flush, flushed).await?
         };

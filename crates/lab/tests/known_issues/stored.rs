@@ -23,13 +23,13 @@ scripts! {
     reopen_leaves_given_up_writes_on_clone, [], Fixed;
     drain_hangs_up_on_new_writer, [], Fixed;
     restore_from_own_array_ignores_etcd, [], Fixed;
-    bad_block_stops_export, [], Open("block 0 of the home volume");
-    bad_volume_block_advises_reopen, [], Open("was misled: 1");
+    bad_block_stops_export, [], Fixed;
+    bad_volume_block_advises_reopen, [], Fixed;
     plain_clone_cannot_be_reopened, [], Fixed;
     power_cut_keeps_given_up_writes, [], Fixed;
     given_up_write_lands_late, [], Fixed;
     changing_disk_is_not_exported, [], Fixed;
-    unopenable_folder_pins_images, [], Open("tell whether disk vm needs image unused");
+    unopenable_folder_pins_images, [], Fixed;
     adopted_disk_cannot_be_reopened, [], Fixed;
     plain_clone_needs_its_image_to_reopen, [], Fixed;
     export_steps_back_from_rescue, [], Fixed;
@@ -37,4 +37,6 @@ scripts! {
     export_without_hosts_is_refused, [], Fixed;
     check_calls_busy_disk_damaged, [], Fixed;
     restored_overlay_lacks_its_image, [], Fixed;
+    restore_stumbles_over_fingerprinting, [], Fixed;
+    lost_image_blocks_every_restore, [], Fixed;
 }

@@ -3,6 +3,7 @@
 use super::BLOCK;
 use super::disk::{Source, StoredDisk, Tolerance};
 use crate::commands::Bars;
+use crate::commands::folders::CheckedImage;
 use anyhow::{Result, bail};
 use blockpool_block::{Block, BlockRange};
 use blockpool_disk::Command;
@@ -49,12 +50,23 @@ impl Moment<'_> {
         verb: &'static str,
         take: impl AsyncFnMut(Vec<(BlockRange, Block)>) -> Result<()>,
     ) -> Result<()> {
-        let read = self.pass_on(disk, verb, take).await;
+        self.read_with(disk, async |disk| self.source.image_of(disk).await, verb, take).await
+    }
+
+    /// The same, with the unwritten blocks from what `image` gives.
+    pub(super) async fn read_with(
+        self,
+        disk: &StoredDisk,
+        image: impl AsyncFn(&StoredDisk) -> Result<Option<CheckedImage>>,
+        verb: &'static str,
+        take: impl AsyncFnMut(Vec<(BlockRange, Block)>) -> Result<()>,
+    ) -> Result<()> {
+        let read = self.pass_on(disk, image(disk).await, verb, take).await;
         let is_proven = read.is_ok() && !disk.has_unchecked_blocks() && !self.tolerance.skips_bad_blocks;
         if (!is_proven || disk.may_be_passed_over())
             && let now = self.open_as_it_is().await?
             && now.position() != disk.position()
-            && !self.is_read_alike(&now, &read).await
+            && !self.is_read_alike(&now, image(&now).await, &read).await
         {
             bail!(Overtaken);
         }
@@ -62,19 +74,25 @@ impl Moment<'_> {
     }
 
     /// Two readings that agree give the disk as it was between them, whatever upkeep has moved meanwhile.
-    async fn is_read_alike(self, disk: &StoredDisk, first: &Result<blake3::Hash>) -> bool {
+    async fn is_read_alike(
+        self,
+        disk: &StoredDisk,
+        image: Result<Option<CheckedImage>>,
+        first: &Result<blake3::Hash>,
+    ) -> bool {
         let (Ok(first), strict) = (first, Moment { tolerance: Tolerance::default(), ..self }) else { return false };
-        strict.pass_on(disk, "checking", async |_| Ok(())).await.is_ok_and(|second| second == *first)
+        strict.pass_on(disk, image, "checking", async |_| Ok(())).await.is_ok_and(|second| second == *first)
     }
 
     /// Gives a digest of the content.
     async fn pass_on(
         self,
         disk: &StoredDisk,
+        image: Result<Option<CheckedImage>>,
         verb: &'static str,
         mut take: impl AsyncFnMut(Vec<(BlockRange, Block)>) -> Result<()>,
     ) -> Result<blake3::Hash> {
-        let (mut reader, mut digest) = (disk.reader(self.source.image_of(disk).await?), blake3::Hasher::new());
+        let (mut reader, mut digest) = (disk.reader(image?), blake3::Hasher::new());
         let bar = self.bars.bytes(verb, disk.description.size_bytes);
         while let Some(blocks) = reader.next().await {
             let blocks = self.tolerance.apply(blocks)?;

@@ -3,9 +3,9 @@
 //! The blocks are copied into a new folder with a new identity and a closed head. So nothing that remains of the original
 //! can be taken for it, and the holders that the backup's head names are never sealed (D10).
 
-use super::BLOCK;
 use super::backup::FromFolder;
 use super::disk::{Source, StoredDisk, Tolerance};
+use super::moment::{Moment, Overtaken};
 use super::own_array::is_same_folder;
 use crate::commands::claims::{AlreadyExists, Contested};
 use crate::commands::disk_names::Heir;
@@ -13,7 +13,6 @@ use crate::commands::folders::{CheckedImage, NewFolder, Storage};
 use crate::commands::formats::backing_file;
 use crate::commands::image_names::UsedName;
 use crate::commands::import::import_command;
-use crate::commands::index::ChangedImage;
 use crate::commands::limits::{KEPT_NAME_CHARS, check_name, check_size};
 use crate::commands::overlays::refers_to;
 use crate::commands::{Content, NameReuse, Operator, notice};
@@ -115,29 +114,30 @@ async fn copy(
     let (claims, source, size_bytes) = (operator.claims(), restore.source(operator), disk.description.size_bytes);
     let is_plain = disk.description.home.is_some();
     // A home volume holds the image's blocks too, and so does a disk that has lost its image.
-    let image = match &origin {
-        None => source.image_of(disk).await?,
-        Some(origin) => CheckedImage::open_if_any(&Storage::of(claims.array), is_plain.then_some(origin)).await?,
+    let image = async |disk: &StoredDisk| match &origin {
+        None => source.image_of(disk).await,
+        Some(origin) => CheckedImage::open_if_any(&Storage::of(claims.array), is_plain.then_some(origin)).await,
     };
     let home = match is_plain {
         true => Some(Home { volume: claims.make_unfilled(claimed, size_bytes).await?, adopted: 0..0 }),
         false => None,
     };
-    let description = Description { origin, home, ..Description::blank(size_bytes) };
+    let description = Description { origin: origin.clone(), home, ..Description::blank(size_bytes) };
     let mut folder = NewFolder::begin(claims.array, claimed.disk_id(), description.clone()).await?;
-    let (mut reader, bar) = (disk.reader(image), operator.byte_bar("copying", size_bytes));
-    while let Some(blocks) = reader.next().await {
-        blocks.last().inspect(|(range, _)| bar.set_position(range.end * BLOCK));
-        for (range, block) in restore.tolerance.apply(blocks)? {
+    let (name, snapshot) = (&restore.name, restore.snapshot.as_deref());
+    let moment = Moment { source, name, snapshot, tolerance: restore.tolerance, bars: operator.bars };
+    let write = async |blocks: Vec<_>| {
+        for (range, block) in blocks {
             folder.write(range, block).await?;
         }
+        Ok(())
+    };
+    match moment.read_with(disk, image, "copying", write).await {
+        Err(error) if error.is::<Overtaken>() => {
+            bail!("it has changed while it was read, so that folder is no snapshot")
+        }
+        read => read?,
     }
-    disk.ensure_is_at_rest()?;
-    if disk.has_unchecked_blocks() || restore.tolerance.skips_bad_blocks {
-        let now = source.open(&restore.name, restore.snapshot.as_deref(), restore.tolerance).await?;
-        ensure!(now.position() == disk.position(), "it has changed while it was read, so that folder is no snapshot");
-    }
-    bar.finish_and_clear();
     // Whoever restores a disk wants its content, which its next shutdown must not discard.
     let switches = Switches { auto_reset: false, ..disk.switches };
     let head = operator.bars.while_checking(&claimed.name, folder.publish(switches)).await?;
@@ -158,11 +158,12 @@ async fn find_or_restore_image(operator: &Operator, restore: &Restore, disk: &St
             && image.id == origin.id
         {
             match operator.ensure_unchanged(&image).await {
-                Err(error) if error.is::<ChangedImage>() => ensure!(
+                Ok(()) => return Ok(Some(image)),
+                Err(_) if matches!(operator.array.mishap(&image.volume).await, Ok(Some(_))) => {}
+                Err(error) => ensure!(
                     restore.tolerance.skips_bad_blocks || restore.from.image.is_some(),
-                    "{error}, or to do without it, name an exact copy with --image or add --skip-bad-blocks"
+                    "{error:#}, or to do without it, name an exact copy with --image or add --skip-bad-blocks"
                 ),
-                checked => return checked.map(|()| Some(image)),
             }
         }
     }

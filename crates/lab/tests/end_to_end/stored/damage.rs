@@ -77,7 +77,8 @@ fn one_flipped_bit_before_a_power_cut_is_not_taken_for_a_torn_tail() {
 #[test]
 fn a_lost_stretch_of_a_segment_is_given_up_only_when_asked_and_the_files_are_kept() {
     let cluster = on_files();
-    let [first, lost, last] = [(2, 200), (3, 2), (4, 1)].map(|(seed, blocks)| random_bytes(seed, blocks * BLOCK));
+    // The lost batch is too long for the next one to repeat its header.
+    let [first, lost, last] = [(2, 200), (3, 20), (4, 1)].map(|(seed, blocks)| random_bytes(seed, blocks * BLOCK));
     let _guests = LAYOUTS.map(|layout| {
         cluster.ok(&format!("disk create {} --size 800K {layout}", &layout[2..]));
         log(&cluster, &layout[2..], &[(0, &first), (0, &lost), (0, &last)])
@@ -86,7 +87,7 @@ fn a_lost_stretch_of_a_segment_is_given_up_only_when_asked_and_the_files_are_kep
     let damaged = LAYOUTS.map(|layout| {
         let (segment, offset) = place_of(cluster.folder(&layout[2..]), &lost);
         let file = fs::File::options().write(true).open(&segment).unwrap();
-        file.write_all_at(&[0; 4 * BLOCK], (offset - BLOCK) as u64).unwrap();
+        file.write_all_at(&[0; 22 * BLOCK], (offset - BLOCK) as u64).unwrap();
         (&layout[2..], fs::read(&segment).unwrap(), segment)
     });
     cluster.start_all_hosts().unwrap();
