@@ -29,8 +29,11 @@ fn restart_all(cluster: &Cluster) {
 fn restart_and_expect_the_trace(cluster: &Cluster, content: &[u8]) {
     let saved = || (0..3).map(|host| cluster.metrics(host).sum("blockpool_boot_traces_saved_total")).sum::<f64>();
     wait_until("the trace is saved", || saved() > 0.0);
-    // That save may have come before the boot's end, and the next follows within a second.
-    std::thread::sleep(std::time::Duration::from_secs(3));
+    // That save may have come before the boot's end.
+    wait_until("the whole trace is saved", || {
+        let images: serde_json::Value = serde_json::from_str(&cluster.ok("image list --json")).unwrap();
+        images[0]["boot_bytes"] == PAGES * READ
+    });
     restart_all(cluster);
 
     let mut client = cluster.connect(1, "golden");

@@ -238,7 +238,8 @@ fn a_host_without_the_array_keeps_no_disk_from_the_dead_and_takes_none_from_the_
             let row = cluster.disk("vm");
             row["unlogged_bytes"] == 0 && row["owner"] != format!("host-{blind}")
         });
-        assert_same("the folder", &cluster.exported("vm"), &disk.content);
+        // An export ends at the newest record, which follows its batch by some seconds (D3).
+        wait_until("the folder has the writes", || cluster.exported("vm") == disk.content);
         let successor = (1..4).find(|host| *host != blind).unwrap();
         let workload = Workload::start(cluster.start_guest(successor, "vm"), disk.content, 1);
         let epoch = cluster.disk("vm")["epoch"].clone();
