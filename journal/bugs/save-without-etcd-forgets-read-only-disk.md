@@ -8,4 +8,4 @@
 
 **Test.** The script of this name, and `a_restore_judges_a_read_only_disk_although_etcd_was_down_at_the_save`.
 
-**Cost.** Such a save is also refused if the disk had a writer while the VM ran, or is left out of the restore. If it was added to the running VM, the save must be confirmed.
+**Cost.** Such a save must be confirmed if the disk had a writer while the VM ran, was added to the running VM, or is left out of the restore.

@@ -14,6 +14,10 @@ pub const BOOT: &str = "boot the VM afresh, with `virsh start --force-boot` if i
 pub const OLD_LIBVIRT: &str = "libvirt before 10.5 doesn't tell its hooks that a VM has migrated, so the disks would never \
     be handed over; upgrade libvirt on both hosts, or stop the VM and start it here";
 
+/// A save without etcd can only guess the version of the VM's read-only disks. It keeps just these bits of that, which shows
+/// a restore that it is a guess.
+pub const GUESSED_VERSION: u64 = 0xffff_ffff;
+
 /// How a qcow2 file of version 3 begins. Earlier ones have no bitmaps.
 const QCOW2_V3: &[u8] = b"QFI\xfb\0\0\0\x03";
 /// The last byte of the header's `autoclear_features`, whose lowest bit says that it has bitmaps.
@@ -35,14 +39,20 @@ pub async fn for_restore(
     disk: &str,
     head: &Head,
     saved: &Stamp,
+    managed_save: Option<Token>,
 ) -> Result<AttachMode> {
     let (token, memory_token) = (saved.token(disk).zip(saved.memory(disk))).with_context(|| {
         format!("this saved memory names no token of disk {disk}, which may have changed since; {BOOT}")
     })?;
     let Attachments { current, last_writer, .. } = head.attachments;
     let shared = site.shared_by(domain);
-    let mut names = operator.versions_for_restore(disk, &shared).await?.map(|it| Token(memory_token.0 ^ it)).to_vec();
-    names.extend([memory_token, site.ledger.stand_in(&domain.uuid, disk, memory_token)?]);
+    let mut versions = operator.versions_for_restore(disk, &shared).await?.to_vec();
+    let present = versions[0];
+    versions.extend([present & GUESSED_VERSION, 0]);
+    let files = [0, managed_save.map_or(0, |file| file.0)];
+    let mut names =
+        Vec::from_iter(versions.iter().flat_map(|version| files.map(|file| Token(memory_token.0 ^ version ^ file))));
+    names.push(site.ledger.stand_in(&domain.uuid, disk, memory_token)?);
     // A current token that is not the last writer is that of a restore whose guest has not run.
     if let Some(after) = last_writer.filter(|last| names.contains(last))
         && current.is_none_or(|current| current.token != after)
@@ -50,12 +60,29 @@ pub async fn for_restore(
         return Ok(AttachMode::Reserve { after });
     }
     let state = if current.is_some() { "is still attached" } else { "was detached without this save" };
-    ensure!(
-        last_writer != Some(token),
-        "disk {disk} {state}, so its VM may have run on since this memory was saved; if it is certain that it has not, \
-         run `blockpool libvirt confirm-save {disk} {token} {memory_token}`, and otherwise {BOOT}"
-    );
+    let confirm = |last: Token, version: u64| {
+        format!(
+            "run `blockpool libvirt confirm-save {disk} {last} {}`, and otherwise {BOOT}",
+            Token(memory_token.0 ^ version)
+        )
+    };
+    if let Some(last) = last_writer.filter(|last| versions.contains(&(last.0 ^ token.0))) {
+        bail!(
+            "disk {disk} {state}, so its VM may have run on since this memory was saved; if it is certain that it has \
+             not, {}",
+            confirm(last, last.0 ^ token.0)
+        );
+    }
     let others = String::from_iter(shared.iter().map(|name| format!(" or {name}")));
+    if let Some(last) =
+        last_writer.filter(|last| [token, memory_token].iter().any(|it| it.0 ^ last.0 <= GUESSED_VERSION))
+    {
+        bail!(
+            "disk {disk}{others} has been in use since this memory was saved, or only before that, which is not known \
+             since etcd was down; if it is certain that none has changed since, {}",
+            confirm(last, present)
+        );
+    }
     bail!("disk {disk}{others} has been in use since this memory was saved, and resuming could corrupt it; {BOOT}")
 }
 

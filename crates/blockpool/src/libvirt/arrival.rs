@@ -5,7 +5,7 @@ use super::files::Files;
 use super::notes::{Stage, Unstarted};
 use super::stamp::{Announcement, Way};
 use super::wanted::Wanted;
-use super::{admission, announcing, departure, watch};
+use super::{admission, announcing, departure, save_file, watch};
 use crate::commands::{AttachMode, AttachOptions, Operator, Parting, Planned};
 use crate::manager::background::log;
 use crate::manager::ending::{end, resume_retries, settle};
@@ -34,13 +34,14 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
 
     site.ledger.note_shared(vm, &operator.versions_of(&site.shared_by(domain)).await?)?;
 
+    let managed_save = saved.and_then(|_| save_file::identity_if_restored(&files.managed_save));
     // Every disk is judged before the first is changed, so that a refusal changes nothing.
     let judge = async |wanted: &Wanted| {
         let (disk, head) = (&wanted.disk, operator.head_of(&wanted.disk).await?);
         let mode = match announcement {
             None => admission::for_boot(domain, wanted, &head)?,
             Some(Announcement { way: Way::Restore, from }) => {
-                admission::for_restore(site, &operator, domain, disk, &head, from).await?
+                admission::for_restore(site, &operator, domain, disk, &head, from, managed_save).await?
             }
             Some(Announcement { way: Way::Migration, from }) => {
                 return Ok((admission::for_migration(site, &operator, vm, wanted, &head, from).await?, head));

@@ -1,9 +1,10 @@
 //! A VM has ended on this host: what becomes of each of its tokens.
 
+use super::admission::GUESSED_VERSION;
 use super::domain::{Domain, Layer, Uuid};
 use super::files::Files;
 use super::notes::Stage;
-use super::save_file::stamp_for_unstamped;
+use super::save_file::{identity_of, stamp_for_unstamped};
 use super::stamp::Stamp;
 use crate::commands::Parting;
 use crate::manager::ending::end_each;
@@ -25,7 +26,17 @@ pub async fn release(site: &Site, domain: &Domain, files: &Files, reason: &str) 
     let is_save = matches!(reason, "saved" | "-") && (unique.is_some() || !domain.stamp.tokens.is_empty());
     let may_have_copy =
         domain.stamp.serial.is_some_and(|serial| site.ledger.may_have_copy(&domain.uuid, serial).unwrap_or(true));
-    let shared = if is_save && !may_have_copy { version_of_shared(site, domain).await } else { None };
+    let shared = if is_save { version_of_shared(site, domain).await } else { 0 };
+    let name_of_save = |Held { disk, token }: &Held| {
+        let stamp = unique.as_ref().or(Some(&domain.stamp).filter(|stamp| stamp.token(disk) == Some(*token)))?;
+        let name = match identity_of(&files.managed_save) {
+            _ if !may_have_copy => stamp.memory(disk)?.0,
+            Some(file) => stamp.memory(disk)?.0 ^ file.0,
+            // The operator must say which file is the save.
+            None => stamp.token(disk)?.0,
+        };
+        Some(Token(name ^ shared))
+    };
     let is_orderly = matches!(reason, "saved" | "migrated" | "shutdown");
     let has_never_run = |stage| match stage {
         Stage::Restoring => !is_orderly,
@@ -35,21 +46,21 @@ pub async fn release(site: &Site, domain: &Domain, files: &Files, reason: &str) 
         // The watcher removes the announcement as soon as the restore has ended.
         Stage::Resumed => reason == "failed" && domain.announcement.is_some(),
     };
-    end_run(site, &domain.uuid, has_never_run, |held| step_for(site, domain, held, reason, shared, unique.as_ref()))
-        .await
+    end_run(site, &domain.uuid, has_never_run, |held| step_for(site, domain, held, reason, name_of_save(held))).await
 }
 
 /// It becomes part of the saved memory's name, so that a restore notices a change of a disk that the VM only reads.
-async fn version_of_shared(site: &Site, domain: &Domain) -> Option<u64> {
+async fn version_of_shared(site: &Site, domain: &Domain) -> u64 {
     let shared = site.shared_by(domain);
     if shared.is_empty() {
-        return Some(0);
+        return 0;
     }
     let own = Vec::from_iter(site.named_sources(domain).map(|source| &*source.disk));
     let version = timeout(ASK_ETCD_FOR, async { site.operator().await?.version_for_save(&own, &shared).await }).await;
-    version.ok().and_then(Result::ok).or_else(|| {
-        let known = site.ledger.shared_at_arrival(&domain.uuid).ok()?;
-        shared.iter().try_fold(0, |sum, name| Some(sum ^ known.get(*name)?))
+    version.ok().and_then(Result::ok).unwrap_or_else(|| {
+        let known = site.ledger.shared_at_arrival(&domain.uuid).unwrap_or_default();
+        shared.iter().fold(0, |sum, name| sum ^ known.get(*name).copied().unwrap_or_else(rand::random))
+            & GUESSED_VERSION
     })
 }
 
@@ -87,23 +98,19 @@ async fn end_run(
     site.ledger.drop_unstarted(vm)
 }
 
-/// Without the version of the `shared` disks, a save is restored only once the operator has confirmed it.
 fn step_for(
     site: &Site,
     domain: &Domain,
-    held @ Held { disk, token }: &Held,
+    held @ Held { disk, .. }: &Held,
     reason: &str,
-    shared: Option<u64>,
-    unique: Option<&Stamp>,
+    name_of_save: Option<Token>,
 ) -> Step {
     let source = site.named_sources(domain).find(|source| source.disk == *disk);
     let is_overlaid = source.is_some_and(|source| source.layer == Layer::Backing);
     let is_written = source.is_some_and(|source| source.layer.is_written());
     let marks = MarkChange { overlaid: (is_overlaid || is_written).then_some(is_overlaid), ..MarkChange::NONE };
     let ended = Parting { marks, ..Parting::default() };
-    let stamp = unique.or(Some(&domain.stamp).filter(|stamp| stamp.token(disk) == Some(*token)));
-    let memory = source.and(stamp).and_then(|stamp| stamp.token(disk).zip(stamp.memory(disk)));
-    let memory = memory.map(|(stamped, memory)| shared.map_or(stamped, |shared| Token(memory.0 ^ shared)));
+    let memory = source.and(name_of_save);
     Step::Part(match reason {
         // Only this says that the source has not run since it sent its memory (A6). The destination has no token of a disk
         // that was unplugged, so an incoming one is a stray copy's.

@@ -22,24 +22,31 @@ pub fn stamp_for_unstamped(domain: &Domain, managed_save: &Path) -> Option<Stamp
     Some(Stamp { serial: Some(1), ..Stamp::new(disks.map(|source| (source.disk.clone(), token)).collect()) })
 }
 
-fn identity_of(path: &Path) -> Option<Token> {
+pub fn identity_of(path: &Path) -> Option<Token> {
     let file = path.metadata().ok()?;
     let hash = blake3::hash(format!("{} {} {}.{}", file.ino(), file.len(), file.mtime(), file.mtime_nsec()).as_bytes());
     Some(Token(u64::from_le_bytes(hash.as_bytes().as_chunks().0[0])))
 }
 
-/// libvirt has the file open during the call. With `--bypass-cache` a child of libvirt has.
-pub fn stamp_of(domain: &Domain, managed_save: &Path) -> Stamp {
+/// libvirt has the file open throughout a restore. With `--bypass-cache` a child of libvirt has.
+fn open_files() -> Vec<PathBuf> {
     let libvirt = std::os::unix::process::parent_id().to_string();
     let threads = entries(format!("/proc/{libvirt}/task"));
     let children = String::from_iter(threads.filter_map(|thread| fs::read_to_string(thread.join("children")).ok()));
-    let files = children.split_whitespace().chain([&*libvirt]).flat_map(|pid| entries(format!("/proc/{pid}/fd")));
+    Vec::from_iter(children.split_whitespace().chain([&*libvirt]).flat_map(|pid| entries(format!("/proc/{pid}/fd"))))
+}
+
+pub fn identity_if_restored(path: &Path) -> Option<Token> {
+    identity_of(path).filter(|identity| open_files().iter().any(|open| identity_of(open) == Some(*identity)))
+}
+
+pub fn stamp_of(domain: &Domain, managed_save: &Path) -> Stamp {
     let stamp_in = |path: PathBuf| {
         let saved = read(&path).filter(|saved| saved.uuid == domain.uuid)?;
         let is_managed = identity_of(&path) == identity_of(managed_save);
         Some(stamp_for_unstamped(&saved, managed_save).filter(|_| is_managed).unwrap_or(saved.stamp))
     };
-    let mut stamps = Vec::from_iter(files.filter_map(stamp_in));
+    let mut stamps = Vec::from_iter(open_files().into_iter().filter_map(stamp_in));
     // Several files of one VM may be being restored at once.
     if stamps.contains(&domain.stamp) {
         stamps.clear();

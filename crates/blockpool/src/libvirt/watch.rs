@@ -158,23 +158,27 @@ impl Watcher<'_> {
         // virsh doesn't say when it has begun to listen.
         let (mut may_have_missed, mut has_news, mut followed) = (true, true, None);
         while self.is_wanted()? {
-            self.end_reservations().await?;
             // No event tells of a snapshot of the disks alone.
-            if let change = files.last_change()
-                && (has_news || change.is_some() && change != followed)
-            {
-                followed = change;
-                if self.follow_xml().await?.tokens != site.ledger.tokens(vm)? && self.is_wanted()? {
-                    serial = restamp(site, vm, self.number)?;
+            let change = files.last_change();
+            has_news |= change.is_some() && change != std::mem::replace(&mut followed, change);
+            let follow = async {
+                self.end_reservations().await?;
+                if has_news { self.follow_xml().await.map(Some) } else { Ok(None) }
+            };
+            // That may wait for etcd, and a copy of the memory must not. It is begun again after any event.
+            let event = tokio::select! {
+                biased;
+                stamp = follow => {
+                    if let Some(stamp) = stamp? {
+                        if stamp.tokens != site.ledger.tokens(vm)? && self.is_wanted()? {
+                            serial = restamp(site, vm, self.number)?;
+                        }
+                        unstamp_definition(vm, &files)?;
+                    }
+                    timeout(RETRY_PAUSE, events.next()).await.ok()
                 }
-                // A revert is told from a boot by a stamp that the definition lacks.
-                if files.is_defined_with_stamp()?
-                    && let Err(error) = virsh::remove_stamp_from_definition(vm)
-                {
-                    log(&format!("can't remove blockpool's element from the definition of VM {vm}: {error}"));
-                }
-            }
-            let event = timeout(RETRY_PAUSE, events.next()).await.ok();
+                event = events.next() => Some(event),
+            };
             has_news = event.is_some() || may_have_missed;
             match event {
                 _ if !self.is_wanted()? => {}
@@ -297,6 +301,16 @@ impl Watcher<'_> {
         }
         Ok(domain.stamp)
     }
+}
+
+/// A revert is told from a boot by a stamp that the definition lacks.
+fn unstamp_definition(vm: &Uuid, files: &Files) -> Result<()> {
+    if files.is_defined_with_stamp()?
+        && let Err(error) = virsh::remove_stamp_from_definition(vm)
+    {
+        log(&format!("can't remove blockpool's element from the definition of VM {vm}: {error}"));
+    }
+    Ok(())
 }
 
 fn next_stamp(site: &Site, vm: &Uuid, watcher: u64) -> Result<Stamp> {

@@ -53,15 +53,22 @@ pub async fn watch(site: &Site, node: &Node, volume: &Volume, source: Token, inc
 /// False if the volume is deactivated first, or if the VM comes by other means than a migration.
 async fn arrival(site: &Site, node: &Node, volume: &Volume, incoming: Token) -> Result<bool> {
     let mut known = BTreeSet::new();
-    while site.ledger.held(&volume.stored())?.iter().any(|held| held.token == incoming) {
+    let mut look = || {
         let vms = node.vms()?;
         for vm in vms.difference(&known) {
             let configuration = node.configuration(*vm)?;
             if configuration.uses(volume) {
-                return Ok(configuration.is_migrating());
+                return Ok(Some(configuration.is_migrating()));
             }
         }
         known = vms;
+        anyhow::Ok(None)
+    };
+    while site.ledger.held(&volume.stored())?.iter().any(|held| held.token == incoming) {
+        // /etc/pve is away while its service restarts.
+        if let Ok(Some(is_migrating)) = look() {
+            return Ok(is_migrating);
+        }
         sleep(POLL).await;
     }
     Ok(false)

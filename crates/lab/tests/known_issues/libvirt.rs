@@ -129,4 +129,12 @@ scripts! {
     rollout_resets_unrecorded_save, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     crashed_storage_migration_cannot_be_repeated, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    save_without_etcd_is_lost, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    confirmed_save_ignores_read_only_disk, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    save_after_pause_is_refused, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    stalled_watcher_passes_memory_snapshot, [Namespaces, Qemu], Fixed;
 }

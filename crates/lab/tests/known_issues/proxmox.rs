@@ -11,4 +11,5 @@ scripts! {
     task_takes_volume_during_restart, [Qemu], Fixed;
     start_on_former_target_hangs, [Qemu], Fixed;
     ejected_volume_cannot_be_freed, [Qemu], Fixed;
+    other_vms_snapshot_drops_handover, [Qemu], Fixed;
 }

@@ -305,12 +305,7 @@ fn a_saved_vms_disk_is_deleted_only_by_force() {
 fn a_snapshot_of_the_memory_does_not_pass_for_a_save_that_was_waiting_behind_it() {
     let cluster = cluster();
     let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
-    let snapshot = libvirt.start();
-    libvirt.put("busy", "");
-    libvirt.tell("lifecycle", "Suspended Paused");
-    libvirt.tell("lifecycle", "Resumed Unpaused");
-    let note = cluster.socket(0).with_added_extension("libvirt").join("outrun").join(UUID);
-    wait_until("the watcher has seen the guest run on", || note.exists());
+    let snapshot = outrun_stamp(&libvirt);
     assert_eq!(libvirt.save(), snapshot);
     fs::remove_file(libvirt.folder.join("busy")).unwrap();
     assert_refused(libvirt.launch(Some("restore"), &snapshot), "confirm-save");
@@ -346,6 +341,68 @@ fn a_restore_judges_a_read_only_disk_although_etcd_was_down_at_the_save() {
     libvirt.release_with(&libvirt.calls(&libvirt.xml(&saved), &["restore", "prepare"]).unwrap(), "failed");
     cluster.write(2, DISKS[1], 0, &[2; 512]);
     assert_refused(libvirt.launch(Some("restore"), &saved), &format!("or {} {CHANGED}", DISKS[1]));
+    confirm(&libvirt, &saved);
+    libvirt.launch(Some("restore"), &saved).unwrap();
+}
+
+/// As the refusal of its restore says.
+fn confirm(libvirt: &Libvirt, saved: &str) {
+    let refusal = libvirt.launch(Some("restore"), saved).unwrap_err();
+    let advice = refusal.split('`').nth(1).unwrap().strip_prefix("blockpool libvirt ").unwrap();
+    libvirt.blockpool(&[]).args(advice.split(' ')).succeeds();
+}
+
+/// Starts the VM, which pauses and runs on while libvirt holds its new stamp back. Gives the old one.
+fn outrun_stamp(libvirt: &Libvirt) -> String {
+    let stamp = libvirt.start();
+    libvirt.put("busy", "");
+    libvirt.tell("lifecycle", "Suspended Paused");
+    libvirt.tell("lifecycle", "Resumed Unpaused");
+    let note = libvirt.cluster.socket(0).with_added_extension("libvirt").join("outrun").join(UUID);
+    wait_until("the watcher has seen the guest run on", || note.exists());
+    stamp
+}
+
+#[test]
+fn a_confirmed_save_is_still_judged_by_its_read_only_disks() {
+    let cluster = cluster();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[1..]);
+    libvirt.devices = libvirt.devices.replace("@vm", "").replace("</disk>", "<readonly/></disk>");
+    libvirt.add_disk(DISKS[0], &[]);
+    outrun_stamp(&libvirt);
+    let saved = libvirt.save();
+    confirm(&libvirt, &saved);
+    cluster.write(2, DISKS[1], 0, &[2; 512]);
+    assert_refused(libvirt.launch(Some("restore"), &saved), CHANGED);
+}
+
+#[test]
+fn a_managed_save_that_may_share_its_stamp_is_known_by_its_file() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let (stamp, managed) = (outrun_stamp(&libvirt), format!("var/lib/libvirt/qemu/save/{VM}.save"));
+    libvirt.put(&managed, "");
+    libvirt.save();
+    assert_refused(libvirt.launch(Some("restore"), &stamp), CHANGED);
+    // This process is the hook's parent, as libvirt is.
+    let _open = fs::File::open(libvirt.folder.join(managed)).unwrap();
+    libvirt.launch(Some("restore"), &stamp).unwrap();
+}
+
+#[test]
+fn a_copy_of_the_memory_is_noticed_while_the_watcher_waits_for_the_cluster() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.start();
+    cluster.kill(Node::Etcd(0)).unwrap();
+    let backing = libvirt.devices.replace("<disk ", "<backingStore ").replace("</disk>", "</backingStore>");
+    libvirt.put("devices", &format!("<disk>{backing}</disk>"));
+    libvirt.put("busy", "");
+    libvirt.tell("block-job-2", "ready");
+    libvirt.tell("lifecycle", "Suspended Paused");
+    libvirt.tell("lifecycle", "Resumed Unpaused");
+    let note = cluster.socket(0).with_added_extension("libvirt").join("outrun").join(UUID);
+    wait_until("the watcher has seen the guest run on", || note.exists());
 }
 
 #[test]
