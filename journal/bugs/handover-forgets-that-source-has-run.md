@@ -4,7 +4,7 @@
 
 **Cause.** Only the source's daemon knew when the source had last written.
 
-**Fix.** While such a write waits, the destination's daemon asks the source's once a second, and notes in etcd if it has written since. The command reads that too.
+**Fix.** While such a write waits, the destination's daemon asks the source's once a second, and notes in etcd if it has written since. The command reads that too, while the token is incoming. A first version also refused a late handover, which must do nothing.
 
 **Test.** The script of this name.
 

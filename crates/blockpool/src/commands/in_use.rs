@@ -75,7 +75,8 @@ impl Operator {
         }
         let record = self.disk(disk).await?;
         let (rows, _) = self.look_at(vec![record.clone()]).await?;
-        if self.etcd.is_outrun(record.id, token).await?
+        let is_incoming = self.head(&record).await?.attachments.incoming.is_some_and(|it| it.token == token);
+        if is_incoming && self.etcd.is_outrun(record.id, token).await?
             || rows.iter().flat_map(|row| &row.attachments).any(|it| it.token == token && it.source_has_run)
         {
             bail!(

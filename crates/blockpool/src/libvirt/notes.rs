@@ -87,6 +87,11 @@ impl Ledger {
         number.map_or_else(|| remove(&path), |number| put(&path, &number))
     }
 
+    /// Those of earlier versions take none.
+    pub fn has_watcher_with_lock(&self, vm: &Uuid) -> Result<bool> {
+        Ok(self.watcher(vm)?.is_some_and(|number| self.path("watching", number).exists()))
+    }
+
     /// The file gets its name only once it is locked.
     pub fn begin_watching(&self, number: u64) -> Result<File> {
         let path = self.path("watching", number);

@@ -108,11 +108,11 @@ impl Ledger {
         paths.iter().filter(|path| path.exists()).try_for_each(|path| remove(path))
     }
 
-    /// Waits until no other process retries the owed steps.
+    /// Waits until no other process retries the owed steps. One from before an upgrade may never succeed, and has another lock.
     pub fn lock_for_retries(&self) -> Result<File> {
         let lock = fs::create_dir_all(&self.folder)
-            .and_then(|()| File::open(&self.folder))
-            .and_then(|folder| folder.lock().map(|()| folder));
+            .and_then(|()| File::create(self.folder.join(format!("retries-{}", blockpool_host::PROTOCOL_VERSION))))
+            .and_then(|file| file.lock().map(|()| file));
         lock.with_context(|| trouble(&self.folder))
     }
 

@@ -137,4 +137,6 @@ scripts! {
     save_after_pause_is_refused, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     stalled_watcher_passes_memory_snapshot, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    upgrade_ends_retries, [Namespaces, Qemu], Fixed;
 }

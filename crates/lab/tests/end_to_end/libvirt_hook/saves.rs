@@ -469,3 +469,22 @@ fn a_guest_that_runs_without_the_call_of_started_outdates_its_save() {
     assert_refused(libvirt.launch(Some("restore"), &older), CHANGED);
     libvirt.launch(Some("restore"), &newer).unwrap();
 }
+
+#[test]
+fn the_processes_of_an_earlier_version_keep_no_new_ones_from_their_work() {
+    let cluster = cluster();
+    let (libvirt, ledger) = (Libvirt::new(&cluster, 0, &DISKS[..1]), cluster.socket(0).with_added_extension("libvirt"));
+    libvirt.start();
+    // That version's watcher has no lock, and its `retry` locks the folder.
+    let watcher = ledger.join("watcher").join(UUID);
+    libvirt.put(watcher.to_str().unwrap(), "7");
+    libvirt.blockpool(&["watch-older"]).succeeds();
+    assert_ne!(fs::read_to_string(watcher).unwrap(), "7");
+
+    let folder = fs::File::open(ledger).unwrap();
+    folder.lock().unwrap();
+    cluster.kill(Node::Etcd(0)).unwrap();
+    libvirt.release("shutdown");
+    cluster.restart(Node::Etcd(0)).unwrap();
+    wait_until("the disk is detached", || is_detached(&cluster));
+}
