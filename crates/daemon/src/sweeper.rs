@@ -9,7 +9,7 @@ use super::mailbox::{Event, Mailbox};
 use blockpool_array::Array;
 use blockpool_block::{Cell, DiskId, Folder, FolderOp, FolderReply, HostId, Incarnation, Map, SessionId, Set};
 use blockpool_cluster::etcd::{Etcd, EtcdError, Named, Roster};
-use blockpool_disk::{Command, Head, Outcome, Tenure};
+use blockpool_disk::{Command, CommandError, Head, Outcome, Tenure, Trouble};
 use futures::FutureExt;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use rand::seq::SliceRandom;
@@ -176,26 +176,40 @@ impl Sweeper {
 
     /// Each host asks the disks that it owns, and the first one those that are closed (D6).
     async fn ask_for_room(&self, members: watch::Receiver<Arc<Roster>>) {
-        let mut cleaned = Map::<DiskId, Head>::default();
+        let (mut cleaned, mut was_scarce) = (Map::<DiskId, Head>::default(), false);
         loop {
             sleep(PAUSE).await;
             let Ok(FolderReply::Room(room)) = self.array.folder(FolderOp::Room).await else { continue };
-            if room.free_bytes >= SCARCE_BYTES.min(room.total_bytes / 2) {
+            let is_scarce = room.free_bytes < SCARCE_BYTES.min(room.total_bytes / 2);
+            if std::mem::replace(&mut was_scarce, is_scarce) && !is_scarce {
+                self.array.keep_spare_room().await.ok();
+            }
+            if !is_scarce {
                 cleaned.clear();
                 continue;
             }
             let Some(snapshot) = self.mailbox.ask(Event::Snapshot).await else { return };
             for disk in snapshot.status.host.disks {
                 if disk.head.is_some_and(|head| head.owner() == Some(self.me)) {
-                    timeout(PAUSE, self.mailbox.command(disk.id, Command::MakeRoom)).await.ok();
+                    timeout(PAUSE, self.make_room(disk.id)).await.ok();
                 }
             }
             let roster = members.borrow().clone();
-            // With no room for a checkpoint, each try would only cost a rename.
-            if self.is_first(&roster) && room.free_bytes > 0 {
+            if self.is_first(&roster) {
                 timeout(LOOK_EVERY, self.clean_closed_disks(roster.cell, &mut cleaned)).await.ok();
             }
             sleep(ASK_FOR_ROOM_EVERY - PAUSE).await;
+        }
+    }
+
+    /// The spare room is given up only for a disk that needs it, and just before its use, since others may take it.
+    async fn make_room(&self, disk: DiskId) -> Option<Head> {
+        loop {
+            match self.mailbox.command(disk, Command::MakeRoom).await? {
+                Ok(Outcome::Done(head)) => return Some(head),
+                Err(CommandError::Waits(Trouble::Full)) if self.array.free_room_to_clean().await => {}
+                _ => return None,
+            }
         }
     }
 
@@ -208,7 +222,7 @@ impl Sweeper {
         });
         disks.shuffle(&mut rand::rng());
         for (disk, _) in self.without_half_made(disks).await? {
-            if let Some(Ok(Outcome::Done(head))) = self.mailbox.command(disk, Command::MakeRoom).await {
+            if let Some(head) = self.make_room(disk).await {
                 cleaned.insert(disk, head);
             }
         }

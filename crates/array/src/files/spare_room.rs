@@ -15,12 +15,16 @@ pub(super) enum SpareRoom {
     /// A host that starts a writer process.
     Writer,
     Recover,
+    /// The checkpoint with which a disk drops its dead segments.
+    Cleaner,
 }
 
 impl SpareRoom {
     /// Makes the files that are missing, or that an interruption has left short.
     pub fn keep_all(directory: &Directory) -> io::Result<()> {
-        [SpareRoom::Recover, SpareRoom::Writer].into_iter().try_for_each(|room| room.keep(directory))
+        [SpareRoom::Recover, SpareRoom::Writer, SpareRoom::Cleaner]
+            .into_iter()
+            .try_for_each(|room| room.keep(directory))
     }
 
     /// False if it is used up already.
@@ -49,6 +53,7 @@ impl SpareRoom {
     fn file(self) -> &'static str {
         match self {
             SpareRoom::Writer => ".blockpool/spare-room.writer",
+            SpareRoom::Cleaner => ".blockpool/spare-room.cleaner",
             SpareRoom::Recover => ".blockpool/spare-room.recover",
         }
     }

@@ -110,15 +110,22 @@ impl Ledger {
 
     /// Waits until no other process retries the owed steps. One from before an upgrade may never succeed, and has another lock.
     pub fn lock_for_retries(&self) -> Result<File> {
-        let lock = fs::create_dir_all(&self.folder)
-            .and_then(|()| File::create(self.folder.join(format!("retries-{}", blockpool_host::PROTOCOL_VERSION))))
-            .and_then(|file| file.lock().map(|()| file));
-        lock.with_context(|| trouble(&self.folder))
+        lock(&self.folder.join(format!("retries-{}", blockpool_host::PROTOCOL_VERSION)))
+    }
+
+    /// Waits until no other process decides whether to attach this disk.
+    pub fn lock_for_attaching(&self, disk: &str) -> Result<File> {
+        lock(&self.path("attaching", disk))
     }
 
     pub fn path(&self, folder: &str, name: impl ToString) -> PathBuf {
         self.folder.join(folder).join(name.to_string())
     }
+}
+
+fn lock(path: &Path) -> Result<File> {
+    make_folder_of(path)?;
+    File::create(path).and_then(|file| file.lock().map(|()| file)).with_context(|| trouble(path))
 }
 
 pub fn put(path: &Path, value: &impl Serialize) -> Result<()> {

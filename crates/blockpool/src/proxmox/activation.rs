@@ -33,6 +33,7 @@ pub async fn activate(site: &Site, node: &Node, volume: &Volume, purpose: Purpos
         return operator.pinned_name_of(disk).await.map(drop);
     }
     resume_retries(site)?;
+    let _alone = site.ledger.lock_for_attaching(disk)?;
     let (earlier, attachments) = (site.ledger.held(disk)?, operator.attachments_of(disk).await?);
     // Proxmox rewrites a cloud-init volume under the running VM, which only reads it.
     let mut multi_conn = volume.name.is_cloud_init();

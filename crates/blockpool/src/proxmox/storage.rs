@@ -4,7 +4,7 @@ use super::naming::{ensure_has_no_reader, make_numbered};
 use super::volume::{Kind, StorageId, VmId, Volume, VolumeName, is_volume};
 use crate::commands::{CloneSource, IfAttached, Layout, NameReuse, Operator, Overlays};
 use anyhow::{Context, Result, ensure};
-use blockpool_cluster::etcd::{Fate, Name, Named};
+use blockpool_cluster::etcd::{Fate, Name, Named, Stage};
 use clap::Subcommand;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -145,6 +145,7 @@ impl Storage {
         let twin = name.as_kind(Kind::Template);
         ensure!(self.find(&twin).await?.is_none(), "there is a volume {twin}; choose another name than {name}");
         let volume = self.id.volume(name);
+        self.finish_freeing(&volume.stored()).await?;
         ensure_has_no_reader(&self.operator, &volume).await?;
         make(&volume).await.map(|()| volume.name)
     }
@@ -178,7 +179,17 @@ impl Storage {
         }
     }
 
-    /// Proxmox can't see a clone that is half made, and so could never free it.
+    /// Proxmox doesn't repeat a free that was interrupted. A release is left to its operator.
+    async fn finish_freeing(&self, stored: &str) -> Result<()> {
+        match self.operator.find_name(stored).await?.map(|found| found.named) {
+            Some(Named::Claimed(claim)) if claim.stage == Stage::RemovingDisk && claim.fate == Fate::Deleted => {
+                self.operator.delete_disks(&[stored], IfAttached::Proceed).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Proxmox can't see a clone that is half made or half freed, and so could never free it.
     async fn settle_clones_of(&self, template: &str) -> Result<()> {
         let Some(Name { named: Named::Image(image), .. }) = self.operator.find_name(template).await? else {
             return Ok(());
@@ -186,6 +197,7 @@ impl Storage {
         for found in self.names(None).await? {
             if matches!(&found.named, Named::Claimed(claim) if claim.image == Some(image.id)) {
                 self.operator.settle_half_made(&found.name).await?;
+                self.finish_freeing(&found.name).await?;
             }
         }
         Ok(())

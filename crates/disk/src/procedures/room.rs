@@ -15,6 +15,8 @@ const RESERVE_SHARE: u64 = 16;
 /// Other disks take room too. Asking before each batch would cost a small one a third more ops.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
+/// Enough for a few thousand new entries of the map.
+const CHECKPOINT_BYTES: u64 = 256 << 10;
 /// A disk that takes less is not worth the checkpoints.
 const WORTH_CLEANING_BYTES: u64 = 2 << 20;
 
@@ -39,6 +41,11 @@ impl Room {
         *self = Room { bytes: left.unwrap_or(0) / 2, until: disk.io.now() + ASK_AGAIN_AFTER };
         left.is_some()
     }
+}
+
+/// Whether even a checkpoint is unlikely to fit.
+pub(super) async fn is_used_up(disk: &Disk) -> bool {
+    matches!(own_folder(disk, FolderOp::Room).await, Ok(FolderReply::Room(room)) if room.free_bytes < CHECKPOINT_BYTES)
 }
 
 /// Whether the disk may have garbage that only its slack lets it keep.

@@ -21,13 +21,20 @@ const STEP_TIME: Duration = Duration::from_secs(30);
 const GROUP_RUNS: usize = 2048;
 
 pub(crate) async fn make_room(disk: &Disk) -> Result<Head, CommandError> {
-    let owned = disk.change(|state| {
-        let owner = state.owner_of(state.serving()?.head.epoch)?;
-        owner.owes_room |= owner.view().is_some_and(|view| room::may_be_made(disk, view));
-        Some(owner.head.clone())
-    });
-    let head = if let Some(head) = owned { head } else { look(disk).await? };
-    if head.tenure != Tenure::Closed || !room::may_be_made(disk, &array::open(disk, head.base).await?) {
+    let owned = disk.state().serving().and_then(|owner| Some((owner.head.clone(), owner.view()?.clone())));
+    let (head, view) = match owned {
+        Some(owned) => owned,
+        None => match look(disk).await? {
+            head if head.tenure != Tenure::Closed => return Ok(head),
+            head => (head.clone(), array::open(disk, head.base).await?),
+        },
+    };
+    if !room::may_be_made(disk, &view) {
+        return Ok(head);
+    } else if room::is_used_up(disk).await {
+        return Err(Trouble::Full.into());
+    } else if head.tenure != Tenure::Closed {
+        disk.change(|state| state.owner_of(head.epoch).map(|owner| owner.owes_room = true));
         return Ok(head);
     }
     take_steps(disk, head, true).await

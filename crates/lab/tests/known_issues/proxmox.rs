@@ -3,6 +3,8 @@
 use super::*;
 
 scripts! {
+    interrupted_free_pins_template, [], Fixed;
+    parallel_activations_refuse_each_other, [Qemu], Fixed;
     guest_keeps_template_from_removal, [Qemu], Fixed;
     parallel_allocations_collide_on_name, [], Fixed;
     copies_of_new_volume_break_each_other, [Qemu], Fixed;

@@ -9,6 +9,7 @@ scripts! {
     moving_disk_is_never_drained, [Fuse], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
     restarted_write_through_guest_gets_no_answer, [Fuse], Open("times the array's latency for one");
+    cleaner_has_no_room, [LoopDevices], Fixed;
     write_backs_fill_array_and_stick, [LoopDevices], Fixed;
     damaged_segment_hangs_write_through_guest, [Fuse], Fixed;
     rotten_block_hangs_write_through_guest, [], Fixed;
