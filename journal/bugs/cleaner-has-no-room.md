@@ -11,4 +11,4 @@ Deleting the segments first was rejected: the position that counts would name fi
 
 **Cost.** 2 MiB. It is still open where the filler takes that room first, or where a snapshot of the array keeps it: `cleaning_frees_space_…` in `crates/disk/tests/hosts/known_limits.rs`.
 
-**Test.** `known_issues/cleaner-has-no-room`.
+**Test.** `known_issues/cleaner-has-no-room`. Its first version failed in one run of two, when its filler was probably still at work as the file was removed.
