@@ -220,7 +220,9 @@ impl Keeper<'_> {
             self.take(Seat::None).await?;
         }
         let started = Member::start(&member_name(self.name), self.managed(), &self.place.credentials, &self.seat);
-        self.member = started.inspect_err(|_| self.failed_starts += 1)?;
+        // Such a failure says nothing against a voter's data. A learner only makes way.
+        let is_learner = matches!(self.seat, Seat::Learning { .. });
+        self.member = started.inspect_err(|_| self.failed_starts += u32::from(is_learner))?;
         Ok(())
     }
 

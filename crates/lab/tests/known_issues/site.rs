@@ -52,4 +52,5 @@ scripts! {
     upgrade_on_spare_host_is_refused, [Namespaces], Fixed;
     hung_mount_blames_etcds_members, [Namespaces, Fuse], Fixed;
     inviters_lost_mount_stops_join, [Namespaces, Fuse], Fixed;
+    sound_member_is_given_up_with_no_spare, [Namespaces], Fixed;
 }
