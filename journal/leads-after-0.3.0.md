@@ -29,6 +29,7 @@ The models that made and tested the fixes read these gaps in the code. None has 
 
 ## Others
 
+- While etcd is down, a host offers a reader the size that it last saw. If the disk was resized since, that reader gets only errors.
 - A drain that is stuck on a rotten block of a segment advises a reopen, which names the damage and mends nothing.
 - `status` doesn't show how much of a volume is unchecked. `disk check` does, but doesn't check manifests.
 

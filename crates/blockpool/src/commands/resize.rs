@@ -48,7 +48,8 @@ impl Operator {
         }
         let grown = follow_folder(disk.clone(), &self.alter_disk(&disk, change, IfAttached::Proceed).await?);
         let hosts = self.contacts.members().await?;
-        join_all(Vec::from_iter(hosts.values().map(|host| self.announce(host.address, grown.clone())))).await;
+        let attached = hosts.values().filter(|host| head.attachments.iter().any(|it| it.host == host.member.id.host));
+        join_all(Vec::from_iter(attached.map(|host| self.announce(host.address, grown.clone())))).await;
         Ok(size_bytes)
     }
 

@@ -9,7 +9,7 @@ use super::virsh::{self, Event, Events, VirshError};
 use super::wanted::Wanted;
 use crate::commands::{Handover, Operator};
 use crate::manager::background::{log, spawn};
-use crate::manager::ending::{end, end_all};
+use crate::manager::ending::{end, end_all, resume_retries};
 use crate::manager::ledger::{Held, Step};
 use crate::manager::site::{Manager, Site};
 use anyhow::{Result, bail, ensure};
@@ -48,7 +48,7 @@ pub fn start_for_older_vms(site: &Site) -> Result<()> {
             start(site, &vm, Path::new("/"), true)?;
         }
     }
-    Ok(())
+    resume_retries(site)
 }
 
 fn live_domain(vm: &Uuid) -> Result<Domain> {

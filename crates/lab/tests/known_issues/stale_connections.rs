@@ -15,4 +15,5 @@ scripts! {
     readers_reconnect_to_other_content, [], Fixed;
     interrupted_revert_leaves_old_record, [], Fixed;
     resized_disk_fails_vm_after_etcd_outage, [], Fixed;
+    resize_spreads_stale_size, [], Fixed;
 }
