@@ -11,3 +11,5 @@ See [the decision](../telling-a-copy-from-the-array.md).
 **Test.** The script of this name, also with `REPLICA=1`.
 
 **Cost.** After a new mount a host logs nothing while another host is silent and none confirms the directory.
+
+**A mistake on the way.** At first a denial outlasted the denying host's use of its own directory, so a daemon never started on a new array. `any-user-reads-guests-disks` showed that under load.

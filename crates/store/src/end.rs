@@ -49,7 +49,12 @@ pub fn proof_of(epoch: Epoch) -> FileName {
 /// Whether the folder is seen to lack this position now. An array that fails shows nothing.
 pub async fn lacks(io: &impl Io, disk: DiskId, position: Position) -> bool {
     let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover };
-    matches!(batch::confirm(files, position, false).await, Err(Error::Damaged(_)))
+    let found = match position.is_rescue() {
+        // A holder writes its rescue also into a folder that lacks its mark.
+        true => View::open_in(files, &PageCache::new(0), disk, position).await.map(drop),
+        false => batch::confirm(files, position, false).await,
+    };
+    matches!(found, Err(Error::Damaged(_)))
 }
 
 impl View {

@@ -62,8 +62,11 @@ impl Trials {
         let trial = VisitId(rand::random());
         let sighting = directory.write_new(&visit_file(trial), &[]).map(|()| ask_others(trial));
         _ = directory.remove(&visit_file(trial));
-        if let Ok(answer @ (Sighting::Seen | Sighting::Denied)) = sighting {
-            self.settle(directory, answer == Sighting::Seen);
+        match sighting {
+            Ok(answer @ (Sighting::Seen | Sighting::Denied)) => self.settle(directory, answer == Sighting::Seen),
+            // Those that have denied it no longer use their own.
+            Ok(Sighting::NobodyKnows) => self.copy.set(directory, false),
+            Ok(Sighting::Silence) | Err(_) => {}
         }
         sighting
     }

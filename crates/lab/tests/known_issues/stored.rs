@@ -37,6 +37,7 @@ scripts! {
     export_without_hosts_is_refused, [], Fixed;
     check_calls_busy_disk_damaged, [], Fixed;
     restored_overlay_lacks_its_image, [], Fixed;
+    export_mixes_states_across_revert, [], Fixed;
     restore_stumbles_over_fingerprinting, [], Fixed;
     lost_image_blocks_every_restore, [], Fixed;
 }

@@ -7,7 +7,7 @@ use super::disk::{Content, StoredDisk};
 use super::moment::{Moment, Overtaken};
 use crate::commands::folders::{Pieces, Reader, Storage, runs_of};
 use anyhow::{Context, Result, bail};
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fill};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, DiskId, Fill};
 use blockpool_store::{self as store, Extent, HomeOp, Io, Piece, Purpose, View};
 use std::collections::VecDeque;
 use std::fs::File;
@@ -46,11 +46,20 @@ pub(super) async fn export(moment: Moment<'_>, disk: &mut StoredDisk, file: &Fil
             }
             return Ok(());
         }
+        // Only in one history does no written block become unwritten, which a reader would leave in the file.
+        if history_of(disk) != history_of(&now) || new.position() < old.position() || disk.may_be_passed_over() {
+            break;
+        }
         lacking.extend(changed(&now.storage, old, new).await);
         lacking = copy(moment, &now, lacking_blocks(moment, &now, new, lacking, file).await?, file).await?;
         *disk = now;
     }
     bail!(Overtaken)
+}
+
+fn history_of(disk: &StoredDisk) -> Option<(DiskId, u32)> {
+    let Content::Folder(head, view) = &disk.content else { return None };
+    Some((view.disk(), head.content_since))
 }
 
 /// Gives the ranges that could not be read.
