@@ -215,6 +215,8 @@ impl Clients {
 
     fn read_past_waiting_writes(&mut self) {
         let paused = self.connections.iter_mut().filter(|(_, it)| it.pause == transmission::Pause::NeedsRoom);
+        // An update counts as a sign of life, which a stalled client must not get.
+        let paused = paused.filter(|(_, it)| !it.waits_for_client());
         let waiting = Vec::from_iter(paused.filter_map(|(id, it)| it.transmission.note_lack_of_room().then_some(*id)));
         waiting.into_iter().for_each(|id| self.update(id, |_, _| Ok(())));
     }
