@@ -108,7 +108,10 @@ fn writing_on_top_of_old_files_hides_nothing_from_a_drain() {
         scene.rig.run(60);
         assert!(scene.rig.finished.get(&drain).is_none_or(Result::is_err));
         let trouble = scene.rig.status(0, scene.disk).trouble;
-        assert!(matches!(trouble, Some(Trouble::Damaged(_) | Trouble::WentBack { .. })), "{trouble:?}");
+        match is_volume_alone {
+            true => assert_eq!(trouble, Some(Trouble::HomeDiffers(0))),
+            false => assert!(matches!(trouble, Some(Trouble::Damaged(_) | Trouble::WentBack { .. })), "{trouble:?}"),
+        }
     }
 }
 
