@@ -32,6 +32,7 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
     // A save that is still owed would look like a VM that has run on.
     settle(site, |disk| wanted.iter().any(|it| it.disk == disk)).await?;
 
+    site.ledger.note_earlier_save(vm, save_file::identity_of(&files.managed_save))?;
     site.ledger.note_shared(vm, &operator.versions_of(&site.shared_by(domain)).await?)?;
 
     let managed_save = saved.and_then(|_| save_file::identity_if_restored(&files.managed_save));

@@ -21,15 +21,18 @@ const ASK_ETCD_FOR: Duration = Duration::from_secs(5);
 
 pub async fn release(site: &Site, domain: &Domain, files: &Files, reason: &str) -> Result<()> {
     let is_late = site.ledger.settle_stamps(&domain.uuid, domain.stamp.serial).unwrap_or(false);
+    let new_save = identity_of(&files.managed_save).filter(|file| site.ledger.is_new_save(&domain.uuid, *file));
     // It lacks this run's tokens, but no earlier save has it.
-    let unique = stamp_for_unstamped(domain, &files.managed_save).or(is_late.then(|| domain.stamp.clone()));
+    let unique = new_save
+        .and_then(|_| stamp_for_unstamped(domain, &files.managed_save))
+        .or(is_late.then(|| domain.stamp.clone()));
     let is_save = matches!(reason, "saved" | "-") && (unique.is_some() || !domain.stamp.tokens.is_empty());
     let may_have_copy =
         domain.stamp.serial.is_some_and(|serial| site.ledger.may_have_copy(&domain.uuid, serial).unwrap_or(true));
     let shared = if is_save { version_of_shared(site, domain).await } else { 0 };
     let name_of_save = |Held { disk, token }: &Held| {
         let stamp = unique.as_ref().or(Some(&domain.stamp).filter(|stamp| stamp.token(disk) == Some(*token)))?;
-        let name = match identity_of(&files.managed_save) {
+        let name = match new_save {
             _ if !may_have_copy => stamp.memory(disk)?.0,
             Some(file) => stamp.memory(disk)?.0 ^ file.0,
             // The operator must say which file is the save.

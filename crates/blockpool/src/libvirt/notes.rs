@@ -9,6 +9,7 @@
 //! | `outrun/UUID` | The serial number of a stamp under which the guest has run on after its memory may have been copied |
 //! | `sent/UUID` | The serial number of the last stamp that was sent to libvirt |
 //! | `late/UUID` | Those of stamps that had not arrived when their runs ended, and so may reach a later run |
+//! | `earlier-save/UUID` | The identity of the managed save that the VM had when it came here, if any |
 //! | `shared/UUID` | The versions that the VM's read-only disks had when it came here |
 //! | `uncopied/UUID` | The serial number of a stamp that no copy of the memory had when libvirt ceased to tell events |
 //! | `stand-ins/UUID` | The tokens of restores that failed under a release before 0.3.0 |
@@ -136,6 +137,15 @@ impl Ledger {
         remove(&sent).map(|()| is_late)
     }
 
+    pub fn note_earlier_save(&self, vm: &Uuid, file: Option<Token>) -> Result<()> {
+        put(&self.path("earlier-save", vm), &file)
+    }
+
+    /// Whether the VM's present run is known to have made this managed save.
+    pub fn is_new_save(&self, vm: &Uuid, file: Token) -> bool {
+        matches!(get::<Option<Token>>(&self.path("earlier-save", vm)), Ok(Some(earlier)) if earlier != Some(file))
+    }
+
     pub fn shared_at_arrival(&self, vm: &Uuid) -> Result<Versions> {
         get(&self.path("shared", vm)).map(Option::unwrap_or_default)
     }
@@ -147,7 +157,7 @@ impl Ledger {
     /// Dismisses the VM's watcher too.
     pub fn forget_run(&self, vm: &Uuid) -> Result<()> {
         self.set_watcher(vm, None)?;
-        ["uncopied", "outrun", "shared"].iter().try_for_each(|folder| remove(&self.path(folder, vm)))
+        ["uncopied", "outrun", "shared", "earlier-save"].iter().try_for_each(|folder| remove(&self.path(folder, vm)))
     }
 
     pub fn uncopied(&self, vm: &Uuid) -> Result<Option<u64>> {

@@ -139,4 +139,6 @@ scripts! {
     stalled_watcher_passes_memory_snapshot, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     upgrade_ends_retries, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    old_managed_save_passes_for_new, [Namespaces, Qemu], Fixed;
 }

@@ -454,6 +454,9 @@ fn a_managed_save_from_before_the_first_stamp_is_restored_and_no_other_unstamped
     };
     assert_refused(restore("other"), "names no token");
     restore(&managed).unwrap();
+    // That file stays, and this run is saved to another.
+    libvirt.release_with(&xml, "saved");
+    assert_refused(restore(&managed), CHANGED);
 }
 
 #[test]
