@@ -141,4 +141,16 @@ scripts! {
     upgrade_ends_retries, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     old_managed_save_passes_for_new, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    blockcopy_without_etcd_loses_save, [Namespaces, Qemu], Open("the VM's memory is lost");
+    #[ignore = "needs real libvirt"]
+    ejected_cd_pins_image, [Namespaces, Qemu], Open("no VM has the image, but it can't be");
+    #[ignore = "needs real libvirt"]
+    interrupted_restore_is_used_up, [Namespaces, Qemu], Open("no guest has run, but the save is refused");
+    #[ignore = "needs real libvirt"]
+    migrated_reader_gets_other_content, [Namespaces, Qemu], Open("with no error, the guest that has read");
+    #[ignore = "needs real libvirt"]
+    replugged_disk_gives_errors, [Namespaces, Qemu], Open("the guest can't read the disk that has");
+    #[ignore = "needs real libvirt"]
+    snapshot_lets_boot_skip_auto_reset, [Namespaces, Qemu], Open("the desktop has booted afresh, and its");
 }

@@ -62,4 +62,18 @@ scripts! {
     upgrade_forgets_released_volumes, [], Fixed;
     #[ignore = "needs the programs of the preview"]
     upgrade_passes_silent_preview_daemons, [], Fixed;
+    check_of_backup_rereads_all_manifests, [], Open("checking 100 disks has opened");
+    dead_tcp_reader_fails_next_backup, [], Open("and its copy fails");
+    #[ignore = "depends on a race or on the machine's speed"]
+    export_walks_adopted_holes, [], Open("exporting 1 MiB of data has not ended");
+    neighbour_lets_tcp_reader_mix, [], Open("with no error, the reader has gone on in");
+    new_mount_point_stops_join, [Namespaces], Open("no host can join, since etcd's port looks");
+    #[ignore = "needs the programs of the preview"]
+    previews_array_cannot_go_to_new_machines, [Namespaces], Open("init --recover demands the upgrade, and");
+    recovery_leaves_half_restored_folder, [], Open("the first run's copy stays in");
+    reopen_all_skips_unwitnessed_head, [], Open("reopen --all has succeeded, and status has");
+    restore_in_place_stops_at_replaced_volume, [], Open("the steps have deleted vm1, and then");
+    trim_waits_for_the_room_it_frees, [LoopDevices], Open("the drain doesn't end: the volume still");
+    #[ignore = "depends on a race or on the machine's speed"]
+    two_hosts_vouch_for_same_copy, [], Open("was answered from the copy");
 }

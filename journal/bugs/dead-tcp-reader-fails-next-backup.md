@@ -1,0 +1,7 @@
+# dead-tcp-reader-fails-next-backup
+
+**Found** by a model, as tester newvms. A reader over TCP is cut off by a daemon's orderly restart, and ends. After the disk's next reset, however much later, a new reader from that machine is told the old size and gets I/O errors.
+
+**Cause.** Nothing ends the note of a reader with no process, short of a reboot. `outdated_reading` (daemon/src/users/mod.rs) takes any caller from that address for it. Only a full connection that hangs up removes the note, and a question for the size doesn't. See also neighbour-lets-tcp-reader-mix.
+
+**Open.** The script of this name shows it.
