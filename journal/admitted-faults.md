@@ -5,7 +5,7 @@ The arguments under "No fix" are one model's, and a second has read and accepted
 
 | Row | Fault | End | Evidence |
 |---|---|---|---|
-| V1 | An export steps back | Fixed | export-steps-back-after-failover |
+| V1 | An export steps back | Open after a rescue | export-steps-back-after-failover is fixed, and export-steps-back-after-late-rename is not |
 | V2, J1 | A reopen hides lost durable writes | Open for the last 10 s | reopen-hides-lost-durable-writes is fixed, and reopen-misses-last-flushes is not |
 | V3 | `recover` takes an old array | Fixed | recover-accepts-former-array. On new machines nothing is left that knows a later state |
 | V4 | Old memory runs on a newer disk | Fixed | memory-snapshot-resumes-on-changed-disk. libvirt before 10.5 is untried |

@@ -55,3 +55,26 @@ f518cb3a and 4a5eed5e ran in turn, three times each. The figures are requests a 
 
 A host in a VM pays a round trip for each read, and bare metal pays nothing. Single writes are 8% slower, and the cause is not traced.
 Deep writes vary too much to say. The last column ran after the middle one in the same lab, so it began with that one's backlog.
+
+## The fixes after 3bd29fad
+
+3bd29fad and 061b97ed ran in turn in the same way, in a VM.
+
+| Load | 3bd29fad | 061b97ed |
+|---|---|---|
+| Reads, one at a time | 4,709 (4,357 to 4,919) | 4,850 (4,670 to 5,210) |
+| Writes, one at a time | 4,590 (4,296 to 4,899) | 4,533 (4,150 to 4,702) |
+| Writes, 32 at a time | 49,500 (47,700 to 55,600) | 46,500 (46,100 to 50,000) |
+| A write and a durable flush | 514 (448 to 515) | 411 (407 to 451) |
+
+So durable flushes are about a fifth slower. They now confirm earlier segments, and batches repeat earlier headers. Neither was timed alone.
+
+These figures of the storm model have moved by more than the scoreboard allows. None was traced.
+
+| Row | Figure | Before | After |
+|---|---|---|---|
+| `burst-wide` | p99 of writes, ms | 379 | 573 |
+| | Writes not taken, % | 4.35 | 7.06 |
+| | Oldest unlogged write, s | 18.7 | 25.4 |
+| `morning-few-ops` | p99 wait, s | 9.39 | 12.8 |
+| `login` | Drain, s | 7.35 | 4.59 |

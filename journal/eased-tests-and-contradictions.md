@@ -6,7 +6,7 @@ A model listed the tests that had been eased since 0.2.0 (T), the promises that 
 |---|---|---|
 | T1 | `a_flushed_disk_whose_creates_…` skips a reopen | With the reopen it fails. That is [reopen-misses-last-flushes](bugs/reopen-misses-last-flushes.md), which is open |
 | T3 | `a_write_back_that_meets_another_mount_…` carried a folder back | It no longer does. host-logs-into-copy-of-array has the hidden bug |
-| T7, W1, C18 | An export may step back | P7 has its former words |
+| T7, W1, C18 | An export may step back | P7 has its former words. The check excuses only a step back from a rescue, which is [an open bug](bugs/export-steps-back-after-late-rename.md) |
 | T8 | No new VM starts under an old one's name | old-vm-takes-new-token-by-name does that |
 | T10, T11, W7 | A restored etcd need not be refused | P49 demands it again, if the array has noted anything later |
 | T16 | `harm_during_a_power_cut_…` repeats a reopen | It must succeed at once |

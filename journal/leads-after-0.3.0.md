@@ -6,7 +6,7 @@ The models that made and tested the fixes read these gaps in the code. None has 
 
 | Part | Lead |
 |---|---|
-| Exports | One that has ended at a rescue could still be followed by an older one, if a taker can't list the folder, or stalls before its rename for the whole rescue and export. So could one of an adopted volume without fingerprints whose guest has just rewritten a block with the same bytes |
+| Exports | One that has ended at a rescue could still be followed by an older one, if a taker can't list the folder. So could one of an adopted volume without fingerprints whose guest has just rewritten a block with the same bytes |
 | Copies of the array | `recover` knows an old one only on a host that `init` or `join` has set up |
 | Recovery | Silent daemons are forgotten if `recover` is killed just after it has replaced the marker, and etcd is then emptied again. `recover --abandon-hosts` takes a pair that is only cut off for gone |
 | Power cuts | An owner that dies between a checkpoint and telling its peer may leave writes unlogged for over 10 s |

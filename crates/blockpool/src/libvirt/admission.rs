@@ -60,11 +60,9 @@ pub async fn for_restore(
         return Ok(AttachMode::Reserve { after });
     }
     let state = if current.is_some() { "is still attached" } else { "was detached without this save" };
-    let confirm = |last: Token, version: u64| {
-        format!(
-            "run `blockpool libvirt confirm-save {disk} {last} {}`, and otherwise {BOOT}",
-            Token(memory_token.0 ^ version)
-        )
+    let confirm = |last_token: Token, version: u64| {
+        let saved_token = Token(memory_token.0 ^ version);
+        format!("run `blockpool libvirt confirm-save {disk} {last_token} {saved_token}`, and otherwise {BOOT}")
     };
     if let Some(last) = last_writer.filter(|last| versions.contains(&(last.0 ^ token.0))) {
         bail!(

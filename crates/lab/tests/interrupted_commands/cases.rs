@@ -34,6 +34,7 @@ pub const NOT_STOPPED: &[&str] = &[
     "image warm",
     // These change the cluster only as `disk attach`, `detach` and `handover` do, and need libvirt.
     "libvirt plug", "libvirt hook", "libvirt watch", "libvirt watch-older", "libvirt retry", "libvirt confirm-save",
+    "libvirt await-vm",
     // This changes it only as `disk resize` does, and needs libvirt.
     "libvirt resize",
     // These need machines of their own, on which `end_to_end/guide/setting_up.rs` stops the first two.

@@ -40,4 +40,6 @@ scripts! {
     export_mixes_states_across_revert, [], Fixed;
     restore_stumbles_over_fingerprinting, [], Fixed;
     lost_image_blocks_every_restore, [], Fixed;
+    #[ignore = "depends on a race or on the machine's speed"]
+    export_steps_back_after_late_rename, [], Open("and a later one lacks it");
 }

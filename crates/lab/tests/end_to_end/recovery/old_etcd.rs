@@ -157,7 +157,7 @@ fn a_copy_that_lacks_a_killed_imports_claim_does_not_get_its_half_served() {
     let import = cluster.command(&["image", "import", "base", &cluster.path("huge")]).start();
     wait_until("the import has begun", || cluster.volumes_dir().join("base").exists());
     drop(import);
-    put_copy_back(&cluster);
+    put_copy_back_unnoticed(&cluster);
     assert!(!cluster.ok("image list").contains("base"));
     assert!(cluster.fails("disk create base --size 1MiB").contains("on the array"));
 }
