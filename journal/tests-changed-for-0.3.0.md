@@ -86,3 +86,22 @@ Two changes came later. The tests of `unfenced.rs` with backlogs now wait for th
 long-zeroing-restarts-at-each-move and release-reads-holes-between-blocks judge how long something takes, so they run alone. Their limits are unchanged.
 `interrupted_commands` reads a disk once more if the first read failed, and the head shows that a stopped reopen or reset has landed since the listing. Such a reader must now fail (D16).
 `a_disk_is_released_grown_and_adopted` on NFS adds `--reuse-name` where it adopts another file under a released name, which is otherwise refused now.
+
+## After 3bd29fad
+
+Three models that wrote none of these changes read them.
+
+| Verdict | Test | Change |
+|---|---|---|
+| Weaker | `a_copy_does_not_get_a_deleted_disk_served` | It may pass before its reader has connected, and repeats its delete |
+| Weaker | `a_host_without_the_array_…` | Its export need only match in the end, since exports follow the record |
+| Weaker | `a_drain_ends_although_no_owner_stays_…` | It was expected to fail. It passes with guests that stay until they have an answer |
+| Weaker | `every_planted_bug_is_found` | A unit test plants `OldAnswerCounts` instead |
+| Weaker | The check's `proxmox` | It waits 0.5 s for its own socket to close |
+| Changed on purpose | `a_lone_owner_answers_no_read_…`, `a_changed_image_…`, `reads_wait_for_an_index_…`, `a_lost_stretch_of_a_segment_…` | They asserted bugs that are fixed |
+| As strict | Tests and scripts of an old etcd | They remove the array's note of etcd's age, so that they still reach their scene |
+| As strict | stale-copy-migrates-with-own-xml, drain-passes-departed-client, `snapshot_readers`, `revoked_host`, the inventories of identity.rs and `interrupted_commands`, the stand-in virsh | They follow the fixes |
+| Stricter | The check's P7 and P49, `harm_during_a_power_cut_…`, `a_stream_is_written_once`, `interrupted_commands`, abandoned-reads-stop-cached-reads, copied-etcd-serves-old-data, emptied-state-folder-strands-host, recovery-forgets-rollout, lost-image-ruins-whole-plain-clone | |
+| Not read | The check's P7 after a rescue, `a_copy_that_lacks_a_killed_imports_claim_…`, `writing_on_top_of_old_files_…`, `a_copy_with_no_record_…`, `on_files_a_damaged_trace_…`, drained-disk-stays-dirty, idle-disk-needs-reopen | |
+
+forgotten-pair-serves-reopened-disk and long-zeroing-restarts-at-each-move are unchanged, but reach less. The first ends at a new refusal, and the second sees no moves.

@@ -8,3 +8,5 @@
 Just keeping the bin is unsafe: its removal is what stops a paused second run of the command from deleting the name's next volume. A source with an identity of its own would not help disks that are adopted already.
 
 **Test.** The script of this name. **Cost.** Two more ops for each removal of a disk or an image.
+
+**Script.** adopted-layered-disk-never-regains-manifest.

@@ -10,3 +10,5 @@ A block that the array gives and the pool then refuses is damaged in the image, 
 **Test.** The script of this name, and `plain-clone-needs-its-image-to-reopen`.
 
 **Cost.** Such a large reopen needs room on the array.
+
+The script plain-clone-needs-its-image-to-reopen covers the refusal that must stay.

@@ -16,3 +16,5 @@ Over TCP a reader is known only by its machine's address. So another reader of t
 **Tests.** The two scripts.
 
 **Cost.** Such a client that lost its connection, and opens the name anew after such a change, gets errors once. A note has one more field, and older notes open without it. The time is not measured.
+
+The script readers-reconnect-to-other-content covers the same mistake elsewhere.
