@@ -374,7 +374,12 @@ async fn run_job(disk: Disk, epoch: Epoch, job: Job, rounds: Rounds, fingerprint
         Some(Err(error)) => {
             let apart = if error == Error::Full { disk.io.some_of(AFTER_FAILED_JOB) } else { Duration::ZERO };
             let is_damage = matches!(error, Error::Damaged(_));
-            disk.change(|state| state.troubles.job = Some(error.into()));
+            // An array that has just restarted has lost what wasn't flushed. Only a second try tells that from damage.
+            let trouble = match error {
+                Error::HomeDiffers(_) if disk.state().troubles.job.is_none() => Trouble::Array(error.to_string()),
+                error => error.into(),
+            };
+            disk.change(|state| state.troubles.job = Some(trouble));
             let has_sound_blocks = disk.until(|state| (is_damage && awaits_checkpoint(state)).then_some(()));
             race(disk.io.sleep(AFTER_FAILED_JOB + apart), has_sound_blocks).await;
             Upkeep::Idle(None)
