@@ -4,7 +4,7 @@
 
 **Cause.** The target's process ended at its first failed listing, and the source only detaches such a volume.
 
-**Fix.** That process tries again.
+**Fix.** That process tries again. That alone failed once under load, probably because the source's detach came first. So the source now hands over a volume that only a snapshot names.
 
 **Test.** The script of this name.
 

@@ -135,6 +135,6 @@ async fn try_to_end(site: &Site, node: &Node, volume: &Volume, token: Token) -> 
         return Ok(true);
     }
     // A VM that is still this node's may have run since it sent its memory, so it hands nothing over (A6).
-    let step = if node.users_of(volume)?.is_empty() { Step::Leave } else { Step::Detach };
+    let step = if node.has_as_drive(volume)? { Step::Detach } else { Step::Leave };
     end(site, disk, held, step).await.map(|()| true)
 }

@@ -50,6 +50,16 @@ impl Node {
         Ok(users)
     }
 
+    /// Whether some VM has it now, and not only in a snapshot.
+    pub fn has_as_drive(&self, volume: &Volume) -> Result<bool> {
+        for vm in self.vms()? {
+            if self.configuration(vm)?.without_snapshots().uses(volume) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub fn running_users_of(&self, volume: &Volume) -> Result<Vec<VmId>> {
         let mut running = Vec::new();
         for vm in self.users_of(volume)? {
@@ -113,6 +123,11 @@ impl Configuration {
         options.any(|option| volume.has_id(option.split_once('=').map_or(option, |(_, value)| value).trim()))
     }
 
+    fn without_snapshots(mut self) -> Configuration {
+        self.0.truncate(self.0.find("\n[").unwrap_or(self.0.len()));
+        self
+    }
+
     pub fn is_migrating(&self) -> bool {
         self.0.lines().any(|line| line == "lock: migrate")
     }
@@ -121,6 +136,13 @@ impl Configuration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_volume_that_only_a_snapshot_names_is_no_drive() {
+        let volume = Volume { storage: "pool".parse().unwrap(), name: "vm-7-disk-1".parse().unwrap() };
+        let configuration = Configuration("cores: 2\n\n[old]\nscsi0: pool:vm-7-disk-1\n".into());
+        assert!(configuration.uses(&volume) && !configuration.without_snapshots().uses(&volume));
+    }
 
     #[test]
     fn a_vm_uses_only_the_volumes_of_its_drives() {
