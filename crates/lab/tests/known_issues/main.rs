@@ -65,16 +65,18 @@ fn play(script: &str, needs: &[Ability], bug: Bug) {
     let _turn = if TIMED.contains(&script) { (None, Some(MACHINE.write())) } else { (Some(MACHINE.read()), None) };
     // Not pipes, which a process that the script has left behind would keep open.
     let folder = tempfile::tempdir().unwrap();
-    let [out, errors] = ["out", "errors"].map(|name| folder.path().join(name));
+    let [out, errors, last_words] = ["out", "errors", "last-words"].map(|name| folder.path().join(name));
     let status = Command::new("timeout")
         .args(["600", &format!("{FOLDER}/{script}")])
         .env("BLOCKPOOL_BIN", Path::new(env!("CARGO_BIN_EXE_blockpool-lab")).parent().unwrap())
+        .env("LAST_WORDS", &last_words)
         .stdin(Stdio::null())
         .stdout(std::fs::File::create(&out).unwrap())
         .stderr(std::fs::File::create(&errors).unwrap())
         .status()
         .unwrap();
-    let said = [&errors, &out].map(|path| String::from_utf8_lossy(&std::fs::read(path).unwrap()).into_owned()).concat();
+    let said = [&last_words, &errors, &out].map(|path| std::fs::read(path).unwrap_or_default()).concat();
+    let said = String::from_utf8_lossy(&said);
     let Open(symptom) = bug else { return assert!(status.success(), "{script} fails ({status}):\n{said}") };
     assert!(
         !status.success(),
