@@ -229,6 +229,12 @@ impl HostConfig {
     }
 }
 
+/// Where to keep a file that belongs at this path, if it must outlive a reboot.
+pub fn lasting_path(path: &Path) -> PathBuf {
+    let under_run = ["/run", "/var/run"].iter().find_map(|run| path.strip_prefix(run).ok());
+    under_run.map_or(path.into(), |rest| Path::new("/var/lib").join(rest))
+}
+
 pub fn machine_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }

@@ -6,6 +6,7 @@ use super::array_watch::{Probe, Probed};
 use super::compute::Compute;
 use super::fence_agent::FenceAgent;
 use super::mailbox::{Event, Mailbox};
+use super::progress::LocalRecords;
 use blockpool_array::{Array, Operation, Outcome};
 use blockpool_block::{ArrayOp, BLOCK_BYTES, Folder, FolderOp, Incarnation};
 use blockpool_cluster::etcd::Etcd;
@@ -13,6 +14,7 @@ use blockpool_cluster::links::{self, Dial};
 use blockpool_cluster::tls::Gate;
 use blockpool_disk::{EtcdOp, Work};
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use rustls::ClientConfig;
 use std::sync::Arc;
 use tokio::runtime::Handle;
@@ -34,6 +36,7 @@ pub struct BackgroundIo {
     pub array: Array,
     pub fence_agent: Option<Arc<FenceAgent>>,
     pub etcd: Etcd,
+    pub records: LocalRecords,
     pub compute: Compute,
     pub addresses: Addresses,
     pub tls: Arc<ClientConfig>,
@@ -82,7 +85,11 @@ impl BackgroundIo {
             _ => self.stats.array_others += 1,
         }
         let array = self.array.clone();
-        self.run(async move { Event::Folder { tag, result: array.folder(op).await } })
+        let recorded = blockpool_store::recorded_by(&op).map(|recorded| (self.records.clone(), recorded));
+        self.run(async move {
+            let copy = recorded.as_ref().map(|(records, (disk, position))| records.keep(*disk, *position));
+            Event::Folder { tag, result: tokio::join!(array.folder(op), OptionFuture::from(copy.map(Box::pin))).0 }
+        })
     }
 
     pub fn compute(&self, tag: u64, work: Work) {

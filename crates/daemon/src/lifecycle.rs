@@ -16,6 +16,7 @@ use super::listeners::Listeners;
 use super::lost_indexes::{self, MendIndex};
 use super::mailbox::{Event, Mailbox};
 use super::migrations::Migrations;
+use super::progress::LocalRecords;
 use super::recovery::Presence;
 use super::revocations::Revocations;
 use super::sweeper::{Stranded, Sweeper};
@@ -90,6 +91,10 @@ pub async fn start(
         is_forwarded: name::is_forwarded(host.listen, host.advertised()),
         nbd_socket: Some(std::path::absolute(&host.nbd_socket)?.to_string_lossy().into_owned()),
     };
+    // A reopen takes a host that has registered again to have done this.
+    let records_path = LocalRecords::path(&host.nbd_socket);
+    let kept = LocalRecords::read(&records_path, cluster);
+    until_etcd_answers(async || progress::pass_on(&etcd, &kept).await).await?;
     let register = async || etcd.register_if(&host.name, host.domain(), &whereabouts, config.replicas, &is_free).await;
     let me = until_etcd_answers(register).await?;
     until_etcd_answers(async || etcd.record_certificate(&certificate, &host.name).await).await?;
@@ -176,6 +181,7 @@ pub async fn start(
         fence_agent,
         array,
         etcd,
+        records: LocalRecords::start(records_path, cluster)?,
         compute: Compute::start()?,
         addresses,
         tls: dial_tls,

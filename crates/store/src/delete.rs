@@ -8,7 +8,7 @@ use crate::files::{Files, side_by_side};
 use crate::io::{Io, Purpose};
 use crate::position::{Epoch, Position};
 use crate::view::View;
-use blockpool_block::{DiskId, Folder};
+use blockpool_block::{DiskId, Folder, FolderOp};
 use std::collections::BTreeSet;
 
 /// Records a position that counts outside its segment (D3), and deletes the record that it `replaces`.
@@ -22,6 +22,12 @@ pub async fn record(io: &impl Io, disk: DiskId, counted: Position, replaces: Opt
         _ = files.delete(File::Record(old)).await;
     }
     Ok(())
+}
+
+/// The position that counts, if this op makes its [`record`].
+pub fn recorded_by(op: &FolderOp) -> Option<(DiskId, Position)> {
+    let FolderOp::Create { folder: Folder::Disk(disk), file } = op else { return None };
+    if let File::Record(position) = File::parse(file)? { Some((*disk, position)) } else { None }
 }
 
 /// Notes that the epoch has had a record, after its first. Unlike a record, this file keeps its name for as long as the

@@ -61,8 +61,7 @@ impl Step {
 impl Ledger {
     pub fn beside(socket: &Path, ending: &str) -> Ledger {
         let folder = socket.with_added_extension(ending);
-        let under_run = ["/run", "/var/run"].iter().find_map(|run| folder.strip_prefix(run).ok());
-        let lasting = under_run.map_or(folder.clone(), |rest| Path::new("/var/lib").join(rest)).join("owed");
+        let lasting = blockpool_config::lasting_path(&folder).join("owed");
         Ledger { folder, lasting }
     }
 

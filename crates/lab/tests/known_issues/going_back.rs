@@ -16,5 +16,6 @@ scripts! {
     restore_from_array_forgets_drain, [], Fixed;
     export_from_array_passes_old_folder, [], Fixed;
     right_folder_is_taken_for_old, [], Fixed;
-    reopen_misses_last_flushes, [], Open("given up without --accept-damage: [1-9]");
+    reopen_misses_last_flushes, [], Fixed;
+    reopen_without_owner_is_silent, [], Fixed;
 }

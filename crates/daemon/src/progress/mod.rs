@@ -1,10 +1,15 @@
 //! Passes on what this host knows of how far its disks have come, so that it outlives the daemon (D3).
 
+mod records;
+
+pub use records::LocalRecords;
+
 use super::mailbox::{Event, Mailbox};
 use blockpool_array::Array;
-use blockpool_block::{Folder, FolderOp, FolderReply, Incarnation};
-use blockpool_cluster::etcd::Etcd;
-use blockpool_disk::{DiskStatus, Head, Tenure};
+use blockpool_block::{DiskId, Folder, FolderOp, FolderReply, Incarnation};
+use blockpool_cluster::etcd::{Etcd, EtcdError};
+use blockpool_disk::{DiskStatus, Head, Tenure, Witness};
+use blockpool_store::Position;
 use futures::future::join_all;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -28,6 +33,20 @@ pub async fn tell_etcd(me: Incarnation, etcd: Etcd, mailbox: Mailbox) {
         }
         is_pruned = is_pruned || etcd.prune_counted(me).await.is_ok();
     }
+}
+
+/// Tells etcd of the positions that earlier daemons of this host have kept, where a disk is still in that epoch.
+pub async fn pass_on(etcd: &Etcd, kept: &[(DiskId, Position)]) -> Result<(), EtcdError> {
+    if kept.is_empty() {
+        return Ok(());
+    }
+    let witnesses = etcd.witnesses().await?;
+    for (disk, position) in kept {
+        if let Some(Witness { head, .. }) = witnesses.get(disk).filter(|it| it.head.epoch == position.epoch()) {
+            etcd.raise_witness(*disk, Witness { head: head.clone(), drained: Some(*position) }).await?;
+        }
+    }
+    Ok(())
 }
 
 /// For a host that leaves. If etcd is lost, it may be the last to know that a head has gone back, so it notes that in
