@@ -73,7 +73,7 @@ scripts! {
     recovery_leaves_half_restored_folder, [], Open("the first run's copy stays in");
     reopen_all_skips_unwitnessed_head, [], Open("reopen --all has succeeded, and status has");
     restore_in_place_stops_at_replaced_volume, [], Open("the steps have deleted vm1, and then");
-    trim_waits_for_the_room_it_frees, [LoopDevices], Open("the drain doesn't end: the volume still");
+    trim_waits_for_the_room_it_frees, [LoopDevices], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
     two_hosts_vouch_for_same_copy, [], Open("was answered from the copy");
 }

@@ -15,6 +15,7 @@ use crate::output::Output;
 use crate::view::View;
 use blockpool_block::{Block, BlockAddr, BlockRange, Set, Volume, mix};
 use std::cmp::Reverse;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// After its flush a write-back is sampled at its first block, and at its last few groups' last ones.
@@ -44,7 +45,7 @@ const ALLOCATED_BLOCKS_PER_RUN: u64 = 512;
 /// Rewrites the pass's layers from the oldest that isn't all at home, so that they point there.
 ///
 /// The volume may need room for each block while the segments still have theirs. If the array lacks that much, only the
-/// oldest segments are emptied, which makes room for the next round.
+/// oldest segments are emptied, which makes room for the next round. If not even one fits, only the trims are written.
 ///
 /// If `next_runs` ends the round early, the extents that it has not reached go into the new layer as they are.
 pub(super) async fn write_back<I: Io>(
@@ -54,15 +55,52 @@ pub(super) async fn write_back<I: Io>(
     pass: Pass,
     next_runs: impl Fn(bool) -> Option<usize>,
 ) -> Result<Edit> {
+    match output.discard_on_error(write_round(output, view, home, pass, Scope::All, &next_runs).await).await {
+        Err(Error::Full) if has_trims(output.files, view, pass).await? => {
+            write_round(output, view, home, pass, Scope::Trims, &next_runs).await
+        }
+        written => written,
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Scope {
+    All,
+    Trims,
+}
+
+async fn has_trims(files: Files<'_, impl Io>, view: &View, pass: Pass) -> Result<bool> {
+    let map = Map::of_layers(&view.0.checkpoint.layers[unwritten_layers(view, pass)], &view.0.map.cache);
+    let mut scan = map.scan(0..BlockAddr::MAX);
+    while let Some(extents) = scan.next_written(files).await? {
+        if extents.iter().any(|extent| extent.content == Content::Zeros) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn unwritten_layers(view: &View, pass: Pass) -> Range<usize> {
+    view.0.checkpoint.layers[..pass.layers].iter().take_while(|layer| layer.is_at_home).count()..pass.layers
+}
+
+async fn write_round<I: Io>(
+    output: &Output<'_, I>,
+    view: &View,
+    home: &Home,
+    pass: Pass,
+    scope: Scope,
+    next_runs: &impl Fn(bool) -> Option<usize>,
+) -> Result<Edit> {
     let (files, volume, layers) = (output.files, &home.volume, &view.0.checkpoint.layers[..pass.layers]);
-    let replaced = layers.iter().take_while(|layer| layer.is_at_home).count()..layers.len();
+    let replaced = unwritten_layers(view, pass);
     let map = Map::of_layers(&layers[replaced.clone()], &view.0.map.cache);
     let (earlier, rotten) = confirm_volume(files, view, volume).await?;
 
     let entries = layers[replaced.clone()].iter().map(|layer| layer.entries).sum();
-    let segments = emptied_by(pass, view);
+    let segments = if scope == Scope::All { emptied_by(pass, view) } else { Vec::new() };
     let mut budget = Budget::new(output, volume, segments.clone(), &map, entries).await?;
-    let only = budget.only.take();
+    let only = if scope == Scope::All { budget.only.take() } else { Some(Set::default()) };
     let (mut scan, mut layer) = (map.scan(0..BlockAddr::MAX), LayerBuilder::new(output, Some(&map)));
     let mut round = Round {
         files,
@@ -76,7 +114,9 @@ pub(super) async fn write_back<I: Io>(
     };
     let mut is_unfinished = false;
     while let Some(mut extents) = scan.next_written(files).await? {
-        if let Some(only) = &only {
+        if scope == Scope::Trims {
+            extents.retain(|extent| extent.content == Content::Zeros);
+        } else if let Some(only) = &only {
             extents.retain(|extent| extent.content.slot().is_some_and(|slot| only.contains(&slot.file)));
         }
         if extents.last().is_some_and(|last| last.range.end > view.description().blocks()) {
@@ -121,7 +161,9 @@ pub(super) async fn write_back<I: Io>(
 
     let layer = layer.map(Arc::new);
     if let Some(only) = only {
-        return Ok(Edit { replaced: pass.layers..pass.layers, layer, dropped: &only - &round.kept, ..Edit::default() });
+        // The new layer lies above the pass's, so only a new pass sees what has been done.
+        let (dropped, finding) = (&only - &round.kept, (scope == Scope::Trims).then_some(Finding::PassGivenUp));
+        return Ok(Edit { replaced: pass.layers..pass.layers, layer, dropped, finding, ..Edit::default() });
     }
     // It stays listed until it is written again, so that no drain succeeds.
     round.spread.splice(..0, rotten.filter(|address| round.older.contains(address)));
