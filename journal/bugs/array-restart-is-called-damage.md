@@ -6,6 +6,6 @@
 
 **Fix.** A job's first mismatch counts as a failure of the array. Only a second is called damage.
 
-**Test.** None of its own, since it was not reproduced.
+**Test.** `a_write_back_that_an_arrays_restart_undoes_is_not_called_damage` drops a write from the volume before its flush.
 
 **Cost.** A volume that has really gone back is named 2 s later.

@@ -65,6 +65,8 @@ pub enum ArrayError {
     #[error("{0}")]
     Refused(String),
     /// A write has failed for another reason, and the driver knows that it is over. A part may have landed.
+    ///
+    /// After a flush that fails in any way, the writes before it must be made again. Linux reports their loss only once.
     #[error("{0}")]
     Ended(String),
     #[error("{0}")]

@@ -7,7 +7,7 @@ use super::pins::{Pin, PinKind, why_unfenceable};
 use blockpool_block::{Volume, VolumeId};
 use rustix::fs::FileType;
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
 const MAX_OPEN_VOLUMES: usize = 256;
 
@@ -17,7 +17,6 @@ pub(super) struct Handle {
     pinned_by: PinKind,
     why_unfenceable: Option<&'static str>,
     directory: Arc<Directory>,
-    flushing: Mutex<()>,
 }
 
 pub(super) struct Handles(Arc<KeptOpen<VolumeId, Handle>>);
@@ -30,8 +29,8 @@ impl Handle {
             PinKind::Link => None,
             PinKind::Description => why_unfenceable(directory, file.file())?,
         };
-        let (volume, directory, flushing) = (volume.clone(), directory.clone(), Mutex::default());
-        let handle = Handle { file, volume, pinned_by, why_unfenceable, directory, flushing };
+        let (volume, directory) = (volume.clone(), directory.clone());
+        let handle = Handle { file, volume, pinned_by, why_unfenceable, directory };
         handle.check_cheaply().map(|()| handle)
     }
 
@@ -45,11 +44,6 @@ impl Handle {
 
     pub fn generation(&self) -> u64 {
         self.directory.generation
-    }
-
-    /// Linux reports a lost write to only one flush. So flushes take turns, and each learns how the earlier ones ended.
-    pub fn turn_to_flush(&self) -> MutexGuard<'_, ()> {
-        self.flushing.lock().expect("no holder of the lock has panicked")
     }
 
     /// A volume that fails this may be read, but not changed (R31).

@@ -107,15 +107,14 @@ impl<'a> Array<'a> {
         let (disk, op, (answer, answered)) = (self.disk.clone(), op(session), oneshot::channel());
         disk.state().home.writes += 1;
         self.disk.io.detach(async move {
-            let is_flush = matches!(op, ArrayOp::Flush { .. });
             let mut result = disk.io.array(op).await;
             if planted!(HomeFailureIgnored) {
                 result = Ok(ArrayReply::Done);
             }
             match result {
                 Err(ArrayError::Fenced) => disk.give_up_session(session),
-                // A failed flush makes the session's later ones fail.
-                Err(ArrayError::Refused(_) | ArrayError::Ended(_)) if !is_flush => {}
+                // A flush that fails ends its round, and the next round makes all those writes again (R31).
+                Err(ArrayError::Refused(_) | ArrayError::Ended(_)) => {}
                 Err(_) => disk.spoil_session(session),
                 Ok(_) => {}
             }

@@ -2,7 +2,7 @@
 
 use crate::guests::{Client, block, read_of};
 use crate::rig::{Rig, volume_of};
-use blockpool_block::{BLOCK_BYTES, DiskId};
+use blockpool_block::{ArrayError, BLOCK_BYTES, DiskId};
 use blockpool_disk::{Command, Reply, Request, Trouble};
 use blockpool_store::HomeOp;
 use blockpool_store::testing::MemoryArray;
@@ -113,6 +113,34 @@ fn writing_on_top_of_old_files_hides_nothing_from_a_drain() {
             false => assert!(matches!(trouble, Some(Trouble::Damaged(_) | Trouble::WentBack { .. })), "{trouble:?}"),
         }
     }
+}
+
+#[test]
+fn a_write_back_that_an_arrays_restart_undoes_is_not_called_damage() {
+    let Scene { mut rig, disk, client, .. } = Scene::new();
+    rig.hang(|it| it.is_home && it.is_flush);
+    rig.scatter(client, [1]);
+    rig.run_until(|rig| rig.faults.hung.first().map(drop));
+    assert_eq!(rig.at_home(disk, [1]), 1);
+    rig.array.apply_home(&volume_of(disk), HomeOp::Zero(1..2));
+    rig.mend_array();
+    let trouble = rig.run_until(|rig| rig.status(0, disk).trouble);
+    assert!(matches!(trouble, Trouble::Array(_)), "{trouble:?}");
+    rig.run(10);
+    assert_eq!((rig.at_home(disk, [1]), rig.status(0, disk).trouble), (1, None));
+}
+
+#[test]
+fn without_etcd_what_a_failed_flush_has_dropped_is_written_back_again() {
+    let Scene { mut rig, disk, client, .. } = Scene::new();
+    rig.faults.etcd_calls_left = Some(0);
+    rig.fail(ArrayError::Ended("I/O error".into()), |it| it.is_home && it.is_flush);
+    rig.scatter(client, 1..50);
+    rig.run_until(|rig| rig.status(0, disk).trouble.filter(|it| matches!(it, Trouble::Array(_))));
+    rig.array.apply_home(&volume_of(disk), HomeOp::Zero(1..50));
+    rig.mend_array();
+    rig.run(10);
+    assert_eq!(rig.at_home(disk, 1..50), 49);
 }
 
 #[test]

@@ -55,7 +55,7 @@ scripts! {
     take_over_ends_daemons_with_writes, [], Fixed;
     recovered_backup_hides_daemons_files, [], Fixed;
     take_over_drops_saved_writes, [], Fixed;
-    failed_volume_flush_waits_for_etcd, [], Open("with etcd down: hung");
+    failed_volume_flush_waits_for_etcd, [], Fixed;
     idle_writer_death_waits_for_etcd, [], Fixed;
     displaced_vm_waits_for_etcd, [], Fixed;
     unknown_vm_waits_for_etcd, [], Fixed;

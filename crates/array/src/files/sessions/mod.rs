@@ -18,7 +18,7 @@ use crate::fencing::{self, ALL_SESSIONS, Counter, LOOK_EVERY, Marks, StandIn, Wr
 use crate::{Change, Error, FenceConfig, Host};
 use blockpool_block::{SessionId, VolumeId, VolumeName};
 use futures::executor::block_on;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
@@ -49,11 +49,6 @@ struct State {
     fenced_writers: Vec<WriterId>,
     /// The thread that settles earlier writers ends when this is dropped.
     settling: Arc<()>,
-    /// The volumes that each open session has written.
-    written: HashSet<(SessionId, VolumeId)>,
-    /// Those of them where a flush has failed since. Linux reports that only once, so no later flush can be trusted
-    /// until the caller has given up the earlier writes.
-    unflushable: HashSet<(SessionId, VolumeId)>,
     /// Other hosts' sessions that were lately found silent: when, and with what fence mark and pulse before that.
     silent: HashMap<SessionId, (Instant, [u32; 2])>,
 }
@@ -117,19 +112,7 @@ impl Sessions {
         change: &Change,
     ) -> Result<io::Result<()>, Error> {
         let (writer, _) = self.state().writer_of(session).ok_or(Error::Fenced)?;
-        let (is_flush, key) = (matches!(change, Change::Flush), (session, volume));
-        if !is_flush {
-            self.state().written.insert(key);
-        }
-        let _turn = is_flush.then(|| handle.turn_to_flush());
-        let result = writer.change(WriterId::of(session).1, volume, handle, change).ok_or(Error::Fenced)?;
-        let mut state = self.state();
-        match result {
-            Ok(()) if is_flush && state.unflushable.contains(&key) => return Err(Error::Fenced),
-            Err(_) if is_flush && state.written.contains(&key) => _ = state.unflushable.insert(key),
-            _ => {}
-        }
-        Ok(result)
+        writer.change(WriterId::of(session).1, volume, handle, change).ok_or(Error::Fenced)
     }
 
     /// None if the session is not one of this daemon's.
@@ -137,11 +120,7 @@ impl Sessions {
         let Some((writer, _)) = self.state().writer_of(session) else {
             return self.state().fenced_writers.contains(&WriterId::of(session).0).then_some(Ok(()));
         };
-        Some(block_on(writer.writes().give_up(&SystemClock, WriterId::of(session).1)).inspect(|()| {
-            let mut state = self.state();
-            state.written.retain(|(of, _)| *of != session);
-            state.unflushable.retain(|(of, _)| *of != session);
-        }))
+        Some(block_on(writer.writes().give_up(&SystemClock, WriterId::of(session).1)))
     }
 
     pub fn fence_other(&self, directory: &Directory, session: SessionId) -> io::Result<Result<(), Error>> {
