@@ -297,8 +297,7 @@ class Checker:
                 broken, mark = (P.ARRAY_FORWARDS, seen) if seen > oldest else (duty, oldest)
                 complaints.setdefault(broken, f"the {where} has {disk.describe(cell, value, mark)}")
                 continue
-            if not event.get("rescued"):  # A known issue: export-steps-back-after-late-rename.
-                disk.seen[where][cell] = place
+            disk.seen[where][cell] = place
             if unfenced_since and disk.writes[cell][place].number > unfenced_since:
                 complaints.setdefault(P.UNFENCED, f"before the fence, the volume of {disk.name} has {_name(value)} in block {cell // CELLS}")
         for promise in [duty, P.ARRAY_FORWARDS, *([P.UNFENCED] if unfenced_since else [])]:

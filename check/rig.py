@@ -436,13 +436,12 @@ class Rig:
     def look_at(self, disk, where, released=False, unfenced_since=None):
         with self._looking:
             number = self.record.add("look", disk=disk, where=where, released=released, unfenced_since=unfenced_since)
-            had_rescue = self._has_rescue(disk)
             got = self._exported(disk, self.lab.volumes) if where == "folder" else self._volume_content(disk)
             for _ in range(2):  # A write to a volume that is landing just then can tear what is read.
                 if where == "volume" and got and any(value == "mixed bytes" for value, _ in got):
                     got = self._volume_content(disk)
             if got:
-                self.record.add("saw", of=number, got=got, rescued=where == "folder" and (had_rescue or self._has_rescue(disk)))
+                self.record.add("saw", of=number, got=got)
             self.figure(f"looks at {where}s" if got else "looks that failed")
             return bool(got)
 
@@ -478,9 +477,6 @@ class Rig:
             host, port = self.lab.addresses["array"].split(":")
             return self.content(disk, address=(host, int(port)), limit=30)
         return self._file_content(disk, self.lab.volumes / disk, os.O_DIRECT)
-
-    def _has_rescue(self, disk: str) -> bool:
-        return any((self.lab.volumes / self.folders[disk]).glob("*-*-f[0-7]??????.*"))
 
     def _exported(self, disk, array):
         path = self.folder / "export"

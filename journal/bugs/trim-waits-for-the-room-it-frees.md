@@ -4,4 +4,8 @@
 
 **Cause.** In `write_back` (`crates/store/src/upkeep/home.rs`), `Budget::new` fails with `Full` before any trim is made, and a round with `only` drops all extents without a slot, which trims are. A round with no limit goes by address, and fails before it gets to a later trim.
 
-**Open.** The script of this name shows it.
+**Fix.** A round that fails for lack of room is followed by one that writes only the pass's trims. It commits, so they are not made again while the array stays full.
+
+**Test.** The script of this name, which failed before.
+
+**Cost.** One more scan of the unwritten map for each round that fails so. The round of trims needs room for its layer, and is not tried if the array reports room and still refuses the volume's writes.

@@ -13,6 +13,7 @@ use crate::header::Body;
 use crate::io::{Io, Purpose};
 use crate::map::Map;
 use crate::position::{Epoch, Position};
+use crate::rescue::is_of_last_rescue;
 use crate::settings::Settings;
 use crate::view::View;
 use blockpool_block::Fingerprint;
@@ -37,12 +38,24 @@ pub async fn find_records(io: &impl Io, end: &View, epoch: Epoch) -> Result<Reco
     })
 }
 
+/// For an end that is a rescue: whether a holder has stopped, and left the disk to a rescue. One that had written an
+/// interim rescue by then has made a record of it.
+pub async fn has_holder_stopped(io: &impl Io, end: &View) -> Result<bool> {
+    let epoch = end.position().epoch;
+    Ok(end.files(io, Purpose::Takeover).list().await?.into_iter().any(|file| match file {
+        File::Numbered(file) => file.epoch == epoch && is_of_last_rescue(file),
+        File::Header(at) => at.epoch == epoch && is_of_last_rescue(FileId::of(at)),
+        File::Record(at) => at.epoch == epoch && at.is_rescue(),
+        File::Epoch(_) => false,
+    }))
+}
+
 /// The disk at `counted`, which is the base of the epoch of `end` or one of its positions.
 ///
 /// Deletes and write-back don't wait for a record. If they have taken something of that state, the next checkpoint has
 /// counted, and this gives that. If damage leaves no such state, it gives `end`.
 pub async fn open_counted(io: &impl Io, end: &View, counted: Position) -> Result<View> {
-    if counted >= end.position() || end.position().is_rescue() {
+    if counted >= end.position() {
         return Ok(end.clone());
     }
     let later = if end.checkpoint() > counted { checkpoints_after(io, end, counted).await? } else { Vec::new() };

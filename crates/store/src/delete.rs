@@ -27,7 +27,8 @@ pub async fn record(io: &impl Io, disk: DiskId, counted: Position, replaces: Opt
 /// The position that counts, if this op makes its [`record`].
 pub fn recorded_by(op: &FolderOp) -> Option<(DiskId, Position)> {
     let FolderOp::Create { folder: Folder::Disk(disk), file } = op else { return None };
-    if let File::Record(position) = File::parse(file)? { Some((*disk, position)) } else { None }
+    let File::Record(position) = File::parse(file)? else { return None };
+    (!position.is_rescue()).then_some((*disk, position))
 }
 
 /// Notes that the epoch has had a record, after its first. Unlike a record, this file keeps its name for as long as the

@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex};
 const BUFFERED_WRITES: usize = 8;
 
 /// Each holder's rescue has this many numbers of its own.
-const RESCUE_NUMBERS: u32 = 1 << 20;
+pub(crate) const RESCUE_NUMBERS: u32 = 1 << 20;
 /// A peer can write this many spare copies in one epoch, and each has this many numbers.
 const SPARES: u32 = 1 << 12;
 const SPARE_NUMBERS: u32 = 1 << 12;

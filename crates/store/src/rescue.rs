@@ -3,17 +3,26 @@
 use crate::batch::Draft;
 use crate::cut::Cut;
 use crate::error::{Error, Result};
-use crate::file::Kind;
+use crate::file::{FileId, Kind};
 use crate::files::Files;
 use crate::header::{Body, Header, Rescued};
 use crate::io::{Io, Purpose};
 use crate::map::LayerBuilder;
-use crate::output::{Numbers, Output};
-use crate::position::{Epoch, Position};
+use crate::output::{Numbers, Output, RESCUE_NUMBERS};
+use crate::position::{Epoch, FIRST_RESCUE_NUMBER, Position};
 use crate::segments::SegmentBuilder;
 use crate::settings::Settings;
 use blockpool_block::{DiskId, Folder};
 use std::sync::Arc;
+
+/// A holder that goes on running adds this to its index. A takeover may be under way that has its log already, and that
+/// goes on from the mark. So exports leave such an *interim* rescue out (P7).
+pub const INTERIM_HOLDER: u8 = 8;
+
+/// Whether it belongs to the rescue of a holder that was stopping, or of a version that didn't say.
+pub(crate) fn is_of_last_rescue(file: FileId) -> bool {
+    (FIRST_RESCUE_NUMBER..FIRST_RESCUE_NUMBER + u32::from(INTERIM_HOLDER) * RESCUE_NUMBERS).contains(&file.number)
+}
 
 /// Writes a sealed holder's log: its mark, and all its writes above that. `holder` is its index in the head.
 ///

@@ -25,7 +25,7 @@ pub(crate) fn of_disk(disk: &Disk) -> DiskStatus {
     let owned = state.owner.iter().map(|owner| of_log(owner.head.epoch, role, &owner.log));
     let mirrored = state.mirrors.iter().map(|(epoch, mirror)| of_log(*epoch, Role::Peer, &mirror.log));
     let sealed = state.sealed.iter().map(|(epoch, sealed)| {
-        let role = if let Rescue::Done = sealed.rescue { Role::Rescued } else { Role::Sealed };
+        let role = if let Rescue::Done | Rescue::Interim { .. } = sealed.rescue { Role::Rescued } else { Role::Sealed };
         let entries = sealed.pieces.iter().map(|piece| piece.entries().len()).sum();
         status(*epoch, role, entries, Some(sealed.oldest_write).filter(|_| entries > 0))
     });

@@ -6,7 +6,11 @@ use crate::runtime::io::Backoff;
 use crate::state::disk::Disk;
 use crate::state::log::to_store;
 use crate::state::mirror::Rescue;
-use blockpool_store::{Epoch, Position};
+use blockpool_store::{Epoch, INTERIM_HOLDER, Position};
+use std::time::Duration;
+
+/// Only exports need the record, so an array that fails doesn't keep the host for longer.
+const RECORDED_WITHIN: Duration = Duration::from_secs(10);
 
 /// Seals the log, if the host has it. The task ends with the log.
 pub(crate) fn begin(disk: &Disk, epoch: Epoch) {
@@ -34,12 +38,13 @@ async fn write(disk: Disk, epoch: Epoch) {
     }) else {
         return;
     };
+    let holder = if is_stopping(&disk) { rank } else { INTERIM_HOLDER + rank };
     let (array, mut backoff) = (Array::for_writes_since(&disk, since), Backoff::default());
     let _urgent = disk.batch_under_way(since);
     let position = loop {
         let rescued = async {
             let position =
-                blockpool_store::rescue(&array, disk.id(), epoch, rank, mark, &log, disk.config.store).await?;
+                blockpool_store::rescue(&array, disk.id(), epoch, holder, mark, &log, disk.config.store).await?;
             if is_folder_old(&disk, epoch, mark).await {
                 blockpool_store::keep_rescues(&array, disk.id(), epoch).await?;
             }
@@ -58,9 +63,30 @@ async fn write(disk: Disk, epoch: Epoch) {
     disk.change(|state| {
         state.troubles.folder = None;
         if let Some(sealed) = state.sealed.get_mut(&epoch) {
-            (sealed.mark, sealed.pieces, sealed.rescue) = (position, Vec::new(), Rescue::Done);
+            let rescue = match holder == rank {
+                true => Rescue::Done,
+                false => Rescue::Interim { _task: disk.io.spawn(record_at_stop(disk.clone(), position)) },
+            };
+            (sealed.mark, sealed.pieces, sealed.rescue) = (position, Vec::new(), rescue);
         }
     });
+}
+
+fn is_stopping(disk: &Disk) -> bool {
+    disk.is_leaving() || disk.is_lingering.get()
+}
+
+/// After an orderly shutdown an export must have every write.
+async fn record_at_stop(disk: Disk, rescue: Position) {
+    disk.until(|_| is_stopping(&disk).then_some(())).await;
+    let record = async {
+        let mut backoff = Backoff::default();
+        while blockpool_store::record(&Array::of(&disk), disk.id(), rescue, None).await.is_err() {
+            backoff.wait(&disk.io).await;
+        }
+    };
+    disk.io.within(RECORDED_WITHIN, record).await;
+    disk.change(|state| state.sealed.get_mut(&rescue.epoch()).map(|sealed| sealed.rescue = Rescue::Done));
 }
 
 /// The operator will replace such a folder, and a rescue that is only there would go with it.

@@ -124,6 +124,10 @@ pub(crate) enum Rescue {
     },
     /// The file is now the mark, and there are no pieces (S9).
     Done,
+    /// The same, but exports leave it out until this host stops.
+    Interim {
+        _task: Task,
+    },
 }
 
 impl Sealed {

@@ -41,5 +41,7 @@ scripts! {
     restore_stumbles_over_fingerprinting, [], Fixed;
     lost_image_blocks_every_restore, [], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
-    export_steps_back_after_late_rename, [], Open("and a later one lacks it");
+    export_steps_back_after_late_rename, [], Fixed;
+    #[ignore = "depends on a race or on the machine's speed"]
+    export_steps_back_from_stopped_peer, [], Open("and a later one lacks it");
 }

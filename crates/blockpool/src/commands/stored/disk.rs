@@ -215,7 +215,8 @@ async fn find_state(
     reach: Reach,
 ) -> store::Result<(View, Option<Lack>)> {
     let End { view: end, lost, .. } = store::find_end(io, cache, id, head.epoch, head.base, witnessed).await?;
-    if lost.is_some() || head.tenure == Tenure::Deleted || end.position() > head.base && end.position().is_rescue() {
+    let is_rescued = end.position() > head.base && end.position().is_rescue();
+    if lost.is_some() || head.tenure == Tenure::Deleted || is_rescued && store::has_holder_stopped(io, &end).await? {
         return Ok((end, lost.map(Lack::Position)));
     }
     let counted = match store::find_records(io, &end, head.epoch).await? {
@@ -227,6 +228,7 @@ async fn find_state(
             return Ok((end, (!is_last).then_some(Lack::MaybeRecords)));
         }
         Records::NoneYet => head.base,
+        Records::Lost if is_rescued => return Ok((end, None)),
         Records::Lost => return Ok((end, Some(Lack::Records))),
     };
     // No file shows that a write-back has begun, and only the last checkpoint explains all that it may have written.
