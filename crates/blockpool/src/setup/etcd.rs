@@ -23,10 +23,11 @@ pub async fn reset(config: &Config, first: IpAddr) -> Result<()> {
                  another host's address with --first"
             );
         }
-    } else if let Ok(Seat::Voting { cluster_id, .. }) = managed.seat()
+    } else if let Ok(Seat::Learning { cluster_id, .. } | Seat::Voting { cluster_id, .. }) = managed.seat()
         && managed.endpoints().is_ok_and(|voters| voters.len() < VOTERS)
         && cluster_id_at(&Managed::client_url_at(first), &config.credentials()?).await == Some(cluster_id)
     {
+        // A learner gets its vote before it can note that.
         eprintln!("blockpool: this host keeps its data, since the etcd at {first} has no quorum without it");
         drop(lock);
         return services::start(services::ETCD);

@@ -44,6 +44,7 @@ scripts! {
     rebuilt_site_refuses_former_hosts, [Namespaces], Fixed;
     restarted_recovery_forgets_paused_daemons, [], Fixed;
     returning_spares_reset_ends_new_etcd, [Namespaces], Fixed;
+    reset_amid_promotion_ends_etcd, [Namespaces], Fixed;
     renumbered_replacement_keeps_dead_member, [Namespaces], Fixed;
     cluster_on_empty_folder_cannot_invite, [Namespaces], Fixed;
     #[ignore = "needs the programs of the preview"]
