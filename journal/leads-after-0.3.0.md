@@ -12,7 +12,6 @@ The models that made and tested the fixes read these gaps in the code. None has 
 | Power cuts | An owner that dies between a checkpoint and telling its peer may leave writes unlogged for over 10 s |
 | Revocation | NBD clients, and commands on a site with its own etcd, don't check a server against the revocations |
 | Restores | `--skip-bad-blocks` during a short failure of the array turns sound blocks into zeros |
-| Saves | One to a file, before the VM's first stamp, can't be restored. A start that fails after `prepare` has already reset a saved desktop |
 | Readers | A QEMU that has another process name may reconnect to other content |
 | Imports | A raw disk that holds one container or compressed stream and only zeros besides is converted, unless it is named `.raw`. A writer that stalls for a whole import goes unnoticed |
 | Upgrades | A clone without a digest that the preview has upgraded is not served, and its release is unchecked. A slow copy of 0.2.0's array in which blocks were only overwritten passes |

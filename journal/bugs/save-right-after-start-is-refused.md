@@ -9,3 +9,5 @@
 **Test.** The script of this name, and `a_managed_save_from_before_the_first_stamp_is_restored_and_no_other_unstamped_file_is`.
 
 **Cost.** None is known.
+
+A save to another file [can now be confirmed](save-to-file-before-stamp-is-lost.md).

@@ -55,7 +55,7 @@ pub use generation::Generation;
 pub use keeper::find_etcd;
 pub use lost_indexes::MendIndex;
 pub use machine_memory::check as check_memory;
-pub use users::holders_here;
+pub use users::{holders_here, token_open_here};
 
 use anyhow::Context;
 use blockpool_array::MOST_FILE_THREADS;

@@ -16,7 +16,7 @@ pub(crate) struct Checkpoint {
     pub layers: Vec<Arc<Layer>>,
     /// Every segment that holds a live block, and others until the cleaner finds that they don't.
     pub segments: Vec<Segment>,
-    /// The bytes of all batches so far. It is the cleaner's clock.
+    /// The bytes of all batches so far. It is the cleaner's clock, and shows whether the disk has been written.
     pub logged_bytes: u64,
     /// What the cleaner's last round has allowed the segments to take, apart from the slack (D6).
     pub allowed_bytes: u64,
@@ -61,6 +61,10 @@ impl Logged {
         Logged { position, entries, zeroed_blocks, has_blocks: zeros().count() < entries }
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.position.length()
+    }
+
     pub fn zeroed_bytes(&self) -> u64 {
         self.zeroed_blocks.saturating_mul(BLOCK_BYTES as u64)
     }
@@ -91,7 +95,7 @@ impl Checkpoint {
 
     /// Notes the space that a batch has taken, and what its trims may have freed.
     pub fn add_batch(&mut self, batch @ Logged { position, has_blocks, .. }: Logged) {
-        self.logged_bytes = self.logged_bytes.saturating_add(position.length());
+        self.logged_bytes = self.logged_bytes.saturating_add(batch.bytes());
         self.freed_bytes = self.freed_bytes.saturating_add(batch.zeroed_bytes());
         if has_blocks {
             let file = FileId::of(position);

@@ -42,6 +42,13 @@ pub(crate) struct Rescued {
     pub segments: Vec<Segment>,
 }
 
+impl Rescued {
+    /// One that holds anything counts for a byte, so that no write leaves [`Checkpoint::logged_bytes`] as it was.
+    pub fn logged_bytes(&self) -> u64 {
+        self.layer.is_some().into()
+    }
+}
+
 impl Header {
     /// The layers and segments of a checkpoint or a rescue.
     pub fn named(&self) -> Vec<Named> {

@@ -132,6 +132,13 @@ impl View {
         &self.0.checkpoint.description
     }
 
+    /// Grows with every write and trim that the folder takes, and not with its upkeep.
+    pub fn logged_bytes(&self) -> u64 {
+        let batches = self.0.tail.iter().map(Logged::bytes);
+        let rescues = self.0.rescues.iter().map(Rescued::logged_bytes);
+        batches.chain(rescues).fold(self.0.checkpoint.logged_bytes, u64::saturating_add)
+    }
+
     /// About how much its segments take, without those that only snapshots need.
     pub fn stored_bytes(&self) -> u64 {
         let rescued = self.0.rescues.iter().flat_map(|rescued| &rescued.segments);

@@ -297,6 +297,7 @@ impl Writer {
         checkpoint.layers.splice(kept.., layer.map(Arc::new));
 
         for rescued in rescues {
+            checkpoint.logged_bytes = checkpoint.logged_bytes.saturating_add(rescued.logged_bytes());
             let born = checkpoint.logged_bytes;
             checkpoint.layers.extend(rescued.layer.clone());
             checkpoint.segments.extend(rescued.segments.iter().map(|segment| Segment { born, ..*segment }));

@@ -97,6 +97,11 @@ impl Operator {
         }
     }
 
+    /// Whether the disk has auto-reset, and holds what a VM has written.
+    pub async fn is_unfit_for_boot(&self, name: &str, head: &Head) -> Result<bool> {
+        Ok(head.marks.used && has_auto_reset(head, &self.disk(name).await?))
+    }
+
     /// Whether it has reset the disk.
     async fn auto_reset(&self, name: &str, is_due: impl AsyncFn(&Head, &DiskRecord) -> Result<bool>) -> Result<bool> {
         let disk = self.disk(name).await?;

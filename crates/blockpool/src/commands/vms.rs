@@ -89,10 +89,13 @@ impl Operator {
         let export = (self.id_of_host(host).await?, name.parse().ok());
         let current = self.attachments_of(disk).await?.current.filter(|it| (it.host, it.name) == export);
         if let Some(current) = current {
-            let marks = MarkChange { used: Some(true), saved: Some(false), overlaid: None };
-            self.mark(disk, current.token, marks).await?;
+            self.mark_as_used(disk, current.token).await?;
         }
         Ok(current.map(|current| current.token))
+    }
+
+    pub(crate) async fn mark_as_used(&self, disk: &str, token: Token) -> Result<()> {
+        self.mark(disk, token, MarkChange { used: Some(true), saved: Some(false), overlaid: None }).await
     }
 
     /// The token's VM writes to the disk itself, as after an overlay was committed.

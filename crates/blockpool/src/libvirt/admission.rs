@@ -1,12 +1,13 @@
 //! Whether a VM may have a disk. Nothing here changes a disk.
 
 use super::domain::{Domain, Layer, Uuid};
-use super::stamp::Stamp;
+use super::stamp::{SaveNames, Stamp};
 use super::wanted::Wanted;
 use crate::commands::{AttachMode, Operator};
 use crate::manager::site::Site;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use blockpool_block::{Attachments, Token};
+use blockpool_cluster::etcd::Resumption;
 use blockpool_disk::Head;
 
 pub const BOOT: &str = "boot the VM afresh, with `virsh start --force-boot` if it has a managed save";
@@ -32,6 +33,7 @@ pub fn for_boot(domain: &Domain, Wanted { disk, layer, .. }: &Wanted, head: &Hea
     Ok(AttachMode::Start)
 }
 
+/// Also gives the earlier restore of this memory that must first be undone, if its VM has gone without a write.
 pub async fn for_restore(
     site: &Site,
     operator: &Operator,
@@ -40,11 +42,30 @@ pub async fn for_restore(
     head: &Head,
     saved: &Stamp,
     managed_save: Option<Token>,
+) -> Result<(AttachMode, Option<Resumption>)> {
+    let judge = |attachments| judge_memory(site, operator, domain, disk, attachments, saved, managed_save);
+    let verdict = judge(head.attachments).await;
+    if verdict.is_err()
+        && let Some(earlier) = operator.open_resumption(disk, head).await?
+        && let Ok(mode) = judge(Attachments { last_writer: Some(earlier.memory), ..Attachments::default() }).await
+        && operator.ensure_can_start(disk).await.is_ok()
+        && operator.is_unwritten_since(disk, earlier).await?
+    {
+        return Ok((mode, Some(earlier)));
+    }
+    verdict.map(|mode| (mode, None))
+}
+
+async fn judge_memory(
+    site: &Site,
+    operator: &Operator,
+    domain: &Domain,
+    disk: &str,
+    Attachments { current, last_writer, .. }: Attachments,
+    saved: &Stamp,
+    managed_save: Option<Token>,
 ) -> Result<AttachMode> {
-    let (token, memory_token) = (saved.token(disk).zip(saved.memory(disk))).with_context(|| {
-        format!("this saved memory names no token of disk {disk}, which may have changed since; {BOOT}")
-    })?;
-    let Attachments { current, last_writer, .. } = head.attachments;
+    let SaveNames { unconfirmed: token, certain: memory_token } = saved.save_names(&domain.uuid, disk);
     let shared = site.shared_by(domain);
     let mut versions = operator.versions_for_restore(disk, &shared).await?.to_vec();
     let present = versions[0];
@@ -71,10 +92,13 @@ pub async fn for_restore(
             confirm(last, last.0 ^ token.0)
         );
     }
+    let is_guess = |last: Token| [token, memory_token].iter().any(|it| it.0 ^ last.0 <= GUESSED_VERSION);
+    ensure!(
+        saved.token(disk).is_some() || last_writer.is_some_and(is_guess),
+        "this saved memory names no token of disk {disk}, which may have changed since; {BOOT}"
+    );
     let others = String::from_iter(shared.iter().map(|name| format!(" or {name}")));
-    if let Some(last) =
-        last_writer.filter(|last| [token, memory_token].iter().any(|it| it.0 ^ last.0 <= GUESSED_VERSION))
-    {
+    if let Some(last) = last_writer.filter(|last| is_guess(*last)) {
         bail!(
             "disk {disk}{others} has been in use since this memory was saved, or only before that, which is not known \
              since etcd was down; if it is certain that none has changed since, {}",

@@ -11,8 +11,9 @@ use crate::manager::background::log;
 use crate::manager::ending::{end, resume_retries, settle};
 use crate::manager::ledger::{Held, Step};
 use crate::manager::site::Site;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::Token;
+use blockpool_cluster::etcd::Resumption;
 use blockpool_disk::{CommandError, Head, MarkChange};
 use futures::future::{join_all, try_join_all};
 use std::cell::RefCell;
@@ -21,6 +22,21 @@ use tokio::time::timeout;
 
 /// libvirt must get an answer, as it does from an attach.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
+/// A restore goes ahead without its note, which it needs only if it is cut short.
+const NOTE_WITHIN: Duration = Duration::from_secs(20);
+
+/// How a disk is to be attached.
+struct Verdict {
+    mode: AttachMode,
+    head: Head,
+    /// An earlier restore of the same memory.
+    interrupted: Option<Resumption>,
+}
+
+/// For what reads this machine's mount, which may hang.
+async fn in_time<T>(disk: &str, work: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(GIVE_UP_AFTER, work).await.with_context(|| format!("disk {disk} doesn't answer; see `blockpool status`"))?
+}
 
 /// Attaches all of the VM's disks, or none.
 pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Files) -> Result<()> {
@@ -39,22 +55,23 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
     // Every disk is judged before the first is changed, so that a refusal changes nothing.
     let judge = async |wanted: &Wanted| {
         let (disk, head) = (&wanted.disk, operator.head_of(&wanted.disk).await?);
-        let mode = match announcement {
-            None => admission::for_boot(domain, wanted, &head)?,
+        let (mode, interrupted) = match announcement {
+            None => (admission::for_boot(domain, wanted, &head)?, None),
             Some(Announcement { way: Way::Restore, from }) => {
-                admission::for_restore(site, &operator, domain, disk, &head, from, managed_save).await?
+                in_time(disk, admission::for_restore(site, &operator, domain, disk, &head, from, managed_save)).await?
             }
             Some(Announcement { way: Way::Migration, from }) => {
-                return Ok((admission::for_migration(site, &operator, vm, wanted, &head, from).await?, head));
+                let mode = admission::for_migration(site, &operator, vm, wanted, &head, from).await?;
+                return Ok(Verdict { mode, head, interrupted: None });
             }
         };
-        operator.ensure_can_start(disk).await.map(|()| (mode, head))
+        operator.ensure_can_start(disk).await.map(|()| Verdict { mode, head, interrupted })
     };
     let verdicts = try_join_all(wanted.iter().map(judge)).await?;
 
     let stage = match saved {
         Some(_) => Stage::Restoring,
-        None if verdicts.iter().any(|(mode, _)| matches!(mode, AttachMode::Reserve { .. })) => Stage::Copying,
+        None if verdicts.iter().any(|it| matches!(it.mode, AttachMode::Reserve { .. })) => Stage::Copying,
         None => Stage::Booting,
     };
     let unstarted = RefCell::new(Unstarted { stage, ..Unstarted::default() });
@@ -66,12 +83,25 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
     // A revert ends the VM, and starts it from the snapshot's XML, which has the stamp of that time.
     let has_live_xml = domain.stamp.serial.map(|serial| files.is_defined_with(serial)).transpose()? == Some(false);
     let is_snapshots = domain.stamp.serial.map(|serial| files.has_snapshot_with(serial)).transpose()? == Some(true);
-    let attach = async |(wanted, (mode, head)): (&Wanted, (AttachMode, Head))| match announcement {
+    let attach = async |(wanted, Verdict { mode, mut head, interrupted }): (&Wanted, Verdict)| match announcement {
         None if has_live_xml && (is_snapshots || head.attachments.last_writer == Some(vm.ended_for_snapshot())) => {
-            newcomer.attach(wanted, Token(rand::random()), mode, &head).await
+            let token = Token(rand::random());
+            if wanted.layer != Layer::Backing && operator.is_unfit_for_boot(&wanted.disk, &head).await? {
+                unstarted.borrow_mut().spared.push(token);
+            }
+            newcomer.attach(wanted, token, mode, &head).await
         }
         None => newcomer.attach_afresh(wanted).await,
         Some(_) => {
+            if let Some(interrupted) = interrupted {
+                in_time(&wanted.disk, operator.undo_resumption(&wanted.disk, interrupted)).await?;
+                head = operator.head_of(&wanted.disk).await?;
+                ensure!(
+                    head.attachments.last_writer == Some(interrupted.memory),
+                    "disk {} has just changed",
+                    wanted.disk
+                );
+            }
             // A later hook may have added the disk.
             let token = domain.stamp.token(&wanted.disk).unwrap_or_else(|| Token(rand::random()));
             newcomer.attach_announced(wanted, token, mode, head).await
@@ -94,7 +124,10 @@ pub async fn started(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
     let unstarted = site.ledger.unstarted(vm)?;
     if unstarted.stage == Stage::Restoring {
         let operator = site.operator().await?;
-        let resume = async |Held { disk, token }| operator.resume_reserved(&disk, token).await;
+        let resume = async |Held { disk, token }| {
+            _ = timeout(NOTE_WITHIN, operator.note_resumption(&disk, token)).await;
+            operator.resume_reserved(&disk, token).await
+        };
         join_all(site.ledger.held(vm)?.into_iter().map(resume)).await.into_iter().collect::<Result<()>>()?;
         return site.ledger.note_unstarted(vm, &Unstarted { stage: Stage::Resumed, ..unstarted });
     }
@@ -108,6 +141,15 @@ pub async fn started(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
             !files.loads_memory()?,
             "libvirt is loading a snapshot of the memory alone, and disk {disk} may have changed since; {}",
             admission::BOOT
+        );
+    }
+    if !unstarted.spared.is_empty() && files.is_booting()? {
+        let mut spared = site.ledger.held(vm)?;
+        spared.retain(|it| unstarted.spared.contains(&it.token));
+        end(site, vm, spared, Step::Retire).await?;
+        bail!(
+            "this boot has the XML of one of the VM's snapshots, so its disks with auto-reset could only be reset now; \
+             repeat it"
         );
     }
     site.ledger.drop_unstarted(vm)

@@ -5,7 +5,8 @@ use super::domain::{Domain, Layer, Uuid};
 use super::files::Files;
 use super::notes::Stage;
 use super::save_file::{identity_of, stamp_for_unstamped};
-use super::stamp::Stamp;
+use super::stamp::{SaveNames, Stamp};
+use super::wanted::Wanted;
 use crate::commands::Parting;
 use crate::manager::ending::end_each;
 use crate::manager::ledger::{Held, Step};
@@ -20,23 +21,29 @@ use tokio::time::timeout;
 const ASK_ETCD_FOR: Duration = Duration::from_secs(5);
 
 pub async fn release(site: &Site, domain: &Domain, files: &Files, reason: &str) -> Result<()> {
+    if reason == "saved" {
+        _ = timeout(ASK_ETCD_FOR, take_on_latest(site, domain)).await;
+    }
     let is_late = site.ledger.settle_stamps(&domain.uuid, domain.stamp.serial).unwrap_or(false);
     let new_save = identity_of(&files.managed_save).filter(|file| site.ledger.is_new_save(&domain.uuid, *file));
     // It lacks this run's tokens, but no earlier save has it.
     let unique = new_save
         .and_then(|_| stamp_for_unstamped(domain, &files.managed_save))
         .or(is_late.then(|| domain.stamp.clone()));
-    let is_save = matches!(reason, "saved" | "-") && (unique.is_some() || !domain.stamp.tokens.is_empty());
+    let is_save = reason == "saved" || reason == "-" && (unique.is_some() || !domain.stamp.tokens.is_empty());
     let may_have_copy =
         domain.stamp.serial.is_some_and(|serial| site.ledger.may_have_copy(&domain.uuid, serial).unwrap_or(true));
     let shared = if is_save { version_of_shared(site, domain).await } else { 0 };
     let name_of_save = |Held { disk, token }: &Held| {
-        let stamp = unique.as_ref().or(Some(&domain.stamp).filter(|stamp| stamp.token(disk) == Some(*token)))?;
+        let stamp = unique.as_ref().unwrap_or(&domain.stamp);
+        let SaveNames { certain, unconfirmed } = stamp.save_names(&domain.uuid, disk);
+        let is_stamped = stamp.token(disk).is_some_and(|it| it == *token || unique.is_some());
         let name = match new_save {
-            _ if !may_have_copy => stamp.memory(disk)?.0,
-            Some(file) => stamp.memory(disk)?.0 ^ file.0,
-            // The operator must say which file is the save.
-            None => stamp.token(disk)?.0,
+            // An earlier release's stamp has only one name.
+            _ if !is_stamped && (reason != "saved" || certain == unconfirmed) => return None,
+            _ if is_stamped && !may_have_copy => certain.0,
+            Some(file) => certain.0 ^ file.0,
+            None => unconfirmed.0,
         };
         Some(Token(name ^ shared))
     };
@@ -50,6 +57,17 @@ pub async fn release(site: &Site, domain: &Domain, files: &Files, reason: &str) 
         Stage::Resumed => reason == "failed" && domain.announcement.is_some(),
     };
     end_run(site, &domain.uuid, has_never_run, |held| step_for(site, domain, held, reason, name_of_save(held))).await
+}
+
+/// The VM may have got a disk too shortly before its save for the watcher to see that.
+async fn take_on_latest(site: &Site, domain: &Domain) -> Result<()> {
+    let held = site.ledger.tokens(&domain.uuid)?;
+    for Wanted { disk, name, .. } in site.wanted_by(domain)?.into_iter().filter(|it| !held.contains_key(&it.disk)) {
+        if let Some(token) = site.operator().await?.take_on_for_vm(&disk, &site.host, &name).await? {
+            site.ledger.hold(&domain.uuid, &Held { disk, token })?;
+        }
+    }
+    Ok(())
 }
 
 /// It becomes part of the saved memory's name, so that a restore notices a change of a disk that the VM only reads.
@@ -111,7 +129,9 @@ fn step_for(
     let source = site.named_sources(domain).find(|source| source.disk == *disk);
     let is_overlaid = source.is_some_and(|source| source.layer == Layer::Backing);
     let is_written = source.is_some_and(|source| source.layer.is_written());
-    let marks = MarkChange { overlaid: (is_overlaid || is_written).then_some(is_overlaid), ..MarkChange::NONE };
+    let overlaid = (is_overlaid || is_written).then_some(is_overlaid);
+    // A disk that the VM got while etcd was down is not marked as used yet.
+    let marks = MarkChange { used: source.map(|_| true), overlaid, ..MarkChange::NONE };
     let ended = Parting { marks, ..Parting::default() };
     let memory = source.and(name_of_save);
     Step::Part(match reason {

@@ -49,10 +49,12 @@ impl Files {
         Ok(text_of(&self.definition)?.contains(NAMESPACE))
     }
 
-    /// Whether one of the snapshots to which libvirt can revert the VM has the stamp with this serial number.
+    /// Whether one of the snapshots to which libvirt can revert the VM has the stamp with this serial number. With a disk
+    /// on the network, that is only an internal one.
     pub fn has_snapshot_with(&self, serial: u64) -> Result<bool> {
         for entry in unless_missing(&self.snapshots, fs::read_dir(&self.snapshots))?.into_iter().flatten() {
-            if text_of(&entry?.path())?.contains(&serial.to_string()) {
+            let snapshot = text_of(&entry?.path())?;
+            if snapshot.contains(&serial.to_string()) && !is_external(&snapshot) {
                 return Ok(true);
             }
         }
@@ -61,9 +63,23 @@ impl Files {
 
     /// Whether its QEMU was started to load memory that was kept apart from the disks.
     pub fn loads_memory(&self) -> Result<bool> {
-        let Ok(pid) = text_of(&self.pid)?.trim().parse() else { return Ok(false) };
-        has_argument(pid, "-incoming")
+        self.qemu_has("-incoming")
     }
+
+    /// Whether libvirt is starting the VM, and not reverting it. It stores that only once QEMU runs. Older versions call
+    /// both jobs a start, and tell QEMU of the snapshot by an argument.
+    pub fn is_booting(&self) -> Result<bool> {
+        Ok(text_of(&self.status)?.contains(" async='start'") && !self.qemu_has("-loadvm")?)
+    }
+
+    fn qemu_has(&self, argument: &str) -> Result<bool> {
+        let Ok(pid) = text_of(&self.pid)?.trim().parse() else { return Ok(false) };
+        has_argument(pid, argument)
+    }
+}
+
+fn is_external(snapshot: &str) -> bool {
+    ["no", "external"].iter().any(|place| snapshot.contains(&format!("<memory snapshot='{place}'")))
 }
 
 /// The VM's living process.

@@ -31,6 +31,9 @@ const MOST_LATE_STAMPS: usize = 16;
 pub struct Unstarted {
     pub stage: Stage,
     pub partings: BTreeMap<Token, Parting>,
+    /// The tokens of the disks that a boot would have reset, if this looks like a revert to a snapshot.
+    #[serde(default)]
+    pub spared: Vec<Token>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

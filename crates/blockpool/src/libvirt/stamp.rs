@@ -30,6 +30,14 @@ pub struct Stamp {
     pub tokens: BTreeMap<String, Token>,
 }
 
+/// What a save under a stamp leaves as a disk's last writer.
+pub struct SaveNames {
+    /// If no other copy of the memory has that stamp.
+    pub certain: Token,
+    /// If the operator must say which file is the save.
+    pub unconfirmed: Token,
+}
+
 /// `prepare` is called alike for a start, a migration and a restore. The call before it may change the XML, and says
 /// there that the VM brings its memory along.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -88,9 +96,14 @@ impl Stamp {
         self.tokens.get(disk).copied()
     }
 
-    /// What a save under this stamp leaves as the disk's last writer.
-    pub fn memory(&self, disk: &str) -> Option<Token> {
-        Some(Token(self.token(disk)?.0 ^ self.serial.unwrap_or(0)))
+    /// A save may come before the stamp has the disk's token. It then goes by the VM and the serial number.
+    pub fn save_names(&self, vm: &str, disk: &str) -> SaveNames {
+        if let Some(token) = self.token(disk) {
+            return SaveNames { unconfirmed: token, certain: Token(token.0 ^ self.serial.unwrap_or(0)) };
+        }
+        let hash = blake3::hash(format!("{vm} {}", self.serial.unwrap_or(0)).as_bytes());
+        let [unconfirmed, certain] = [0, 1].map(|n| Token(u64::from_le_bytes(hash.as_bytes().as_chunks().0[n])));
+        SaveNames { unconfirmed, certain }
     }
 
     /// Without the namespace, which libvirt adds.

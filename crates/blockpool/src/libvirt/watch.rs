@@ -9,11 +9,12 @@ use super::virsh::{self, Event, Events, VirshError};
 use super::wanted::Wanted;
 use crate::commands::{Handover, Operator};
 use crate::manager::background::{log, spawn};
-use crate::manager::ending::{end, end_all, resume_retries};
+use crate::manager::ending::{end_all, resume_retries};
 use crate::manager::ledger::{Held, Step};
 use crate::manager::site::{Manager, Site};
 use anyhow::{Result, bail, ensure};
 use blockpool_block::Token;
+use blockpool_daemon::token_open_here;
 use blockpool_disk::MarkChange;
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -65,6 +66,7 @@ pub async fn watch(config: &Path, vm: &Uuid, root: &Path, number: u64, may_be_in
         root,
         number,
         left: BTreeSet::new(),
+        unmarked: BTreeSet::new(),
         overlaid: BTreeSet::new(),
         persistent: BTreeSet::new(),
     };
@@ -92,6 +94,8 @@ struct Watcher<'a> {
     number: u64,
     /// The tokens whose disks have been seen to leave the VM.
     left: BTreeSet<Token>,
+    /// The tokens that were taken on without etcd, so that their disks are not yet marked as used.
+    unmarked: BTreeSet<Token>,
     /// The tokens whose disks this process has marked so.
     overlaid: BTreeSet<Token>,
     /// The disks that had no auto-reset when the VM was found to restart at a poweroff.
@@ -161,9 +165,16 @@ impl Watcher<'_> {
             // No event tells of a snapshot of the disks alone.
             let change = files.last_change();
             has_news |= change.is_some() && change != std::mem::replace(&mut followed, change);
+            let domain = has_news.then(|| live_domain(vm)).transpose()?;
+            if let Some(domain) = &domain
+                && self.take_on_open_disks(domain)?
+            {
+                serial = restamp(site, vm, self.number)?;
+                continue;
+            }
             let follow = async {
                 self.end_reservations().await?;
-                if has_news { self.follow_xml().await.map(Some) } else { Ok(None) }
+                if let Some(domain) = domain { self.follow_xml(domain).await.map(Some) } else { Ok(None) }
             };
             // That may wait for etcd, and a copy of the memory must not. It is begun again after any event.
             let event = tokio::select! {
@@ -252,9 +263,46 @@ impl Watcher<'_> {
         if stays { Ok(uncopied) } else { restamp(self.site, self.vm, self.number) }
     }
 
-    /// Takes on the disks and overlays that the VM has got with no hook, as by `virsh blockcopy`. Gives the VM's stamp.
-    async fn follow_xml(&mut self) -> Result<Stamp> {
-        let (site, vm, domain) = (self.site, self.vm, live_domain(self.vm)?);
+    /// For the disks that the VM has got with no hook, as by `virsh blockcopy`. This needs no etcd, since a save doesn't.
+    /// True if there were any.
+    fn take_on_open_disks(&mut self, domain: &Domain) -> Result<bool> {
+        let (held, wanted) = (self.site.ledger.tokens(self.vm)?, self.site.wanted_by(domain)?);
+        let gone = held.iter().filter(|(disk, _)| wanted.iter().all(|it| it.disk != **disk));
+        self.left.extend(gone.map(|(_, token)| token));
+        let mut has_new = false;
+        for Wanted { disk, name, .. } in wanted {
+            let own = held.get(&disk).copied();
+            if self.may_replace(own)
+                && let Some(token) = token_open_here(&self.site.socket, &format!("{disk}@{name}"))
+                && own != Some(token)
+                && self.is_wanted()?
+            {
+                self.hold(&disk, token, own)?;
+                self.unmarked.insert(token);
+                has_new = true;
+            }
+        }
+        Ok(has_new)
+    }
+
+    /// A new token of a disk that has stayed in the VM is another VM's.
+    fn may_replace(&self, own: Option<Token>) -> bool {
+        own.is_none_or(|own| self.left.contains(&own))
+    }
+
+    fn hold(&mut self, disk: &str, token: Token, earlier: Option<Token>) -> Result<()> {
+        let held = |token| Held { disk: disk.into(), token };
+        if let Some(earlier) = earlier.filter(|earlier| *earlier != token) {
+            self.site.ledger.end(self.vm, held(earlier), Step::Detach)?;
+            resume_retries(self.site)?;
+        }
+        self.left.remove(&token);
+        self.site.ledger.hold(self.vm, &held(token))
+    }
+
+    /// Takes on any other new disks, and tells the heads of them and of overlays. Gives the VM's stamp.
+    async fn follow_xml(&mut self, domain: Domain) -> Result<Stamp> {
+        let (site, vm) = (self.site, self.vm);
         let (held, wanted) = (site.ledger.tokens(vm)?, site.wanted_by(&domain)?);
         // The VM's end dismisses the watcher before it empties the ledger.
         if !self.is_wanted()? {
@@ -263,8 +311,6 @@ impl Watcher<'_> {
         if !domain.restarts_on_poweroff {
             self.persistent.clear();
         }
-        let gone = held.iter().filter(|(disk, _)| wanted.iter().all(|it| it.disk != **disk));
-        self.left.extend(gone.map(|(_, token)| token));
         for Wanted { disk, name, layer } in wanted {
             // A boot refuses that setting, since it hides each shutdown from the hook.
             if domain.restarts_on_poweroff && layer.is_written() && !self.persistent.contains(&disk) {
@@ -276,16 +322,15 @@ impl Watcher<'_> {
                 }
             }
             let mut own = held.get(&disk).copied();
-            // A new token of a disk that has stayed in the VM is another VM's.
-            if own.is_none_or(|own| self.left.contains(&own))
+            if self.may_replace(own)
                 && let Some(token) = site.operator().await?.take_on_for_vm(&disk, &site.host, &name).await?
                 && self.is_wanted()?
             {
-                let earlier =
-                    own.replace(token).filter(|own| *own != token).map(|token| Held { disk: disk.clone(), token });
-                end(site, vm, Vec::from_iter(earlier), Step::Detach).await?;
-                site.ledger.hold(vm, &Held { disk: disk.clone(), token })?;
-                self.left.remove(&token);
+                self.hold(&disk, token, own.replace(token))?;
+            }
+            if let Some(token) = own.filter(|own| self.unmarked.contains(own)) {
+                site.operator().await?.mark_as_used(&disk, token).await?;
+                self.unmarked.remove(&token);
             }
             if let Some(token) = own.filter(|own| layer == Layer::Backing && !self.overlaid.contains(own)) {
                 site.operator()

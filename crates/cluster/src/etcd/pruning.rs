@@ -20,7 +20,7 @@ impl Etcd {
 
     pub async fn remove_witnesses(&self, disks: &[DiskId]) -> Result<(), EtcdError> {
         for disks in disks.chunks(GETS_PER_TXN) {
-            for key in [keys::last_save, keys::outrun, keys::witness] {
+            for key in [keys::last_restore, keys::last_save, keys::outrun, keys::witness] {
                 self.txn(vec![], disks.iter().map(|disk| delete(&key(*disk))).collect(), vec![]).await?;
             }
         }

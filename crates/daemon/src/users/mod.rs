@@ -55,6 +55,14 @@ pub fn holders_here(socket: &Path, token: Token) -> io::Result<Vec<i32>> {
     Ok(processes.filter(|process| !process.has_ended()).map(|process| process.pid).collect())
 }
 
+/// The token that this machine's clients of the export were given, unless they differ. It too goes by the notes.
+pub fn token_open_here(socket: &Path, export: &str) -> Option<Token> {
+    let socket = socket.canonicalize().unwrap_or_else(|_| socket.into());
+    let notes = notebook::read(&folder_beside(&socket)).ok()?.into_iter().filter_map(|(_, note)| note);
+    let mut tokens = notes.filter(|note| note.export == export).filter_map(|note| note.token);
+    tokens.next().filter(|first| tokens.all(|other| other == *first))
+}
+
 /// Whether a daemon of a version that kept no notes has used this socket. Ask before this one takes the socket's lock.
 pub fn are_unnoted(socket: &Path) -> bool {
     socket.with_added_extension("lock").exists() && !folder_beside(socket).exists()

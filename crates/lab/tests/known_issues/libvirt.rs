@@ -136,21 +136,27 @@ scripts! {
     #[ignore = "needs real libvirt"]
     save_after_pause_is_refused, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
+    save_to_file_before_stamp_is_lost, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    internal_snapshot_lets_boot_skip_auto_reset, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    failed_start_resets_saved_desktop, [Namespaces, Qemu], Open("no VM has booted, but the save is lost");
+    #[ignore = "needs real libvirt"]
     stalled_watcher_passes_memory_snapshot, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     upgrade_ends_retries, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     old_managed_save_passes_for_new, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    blockcopy_without_etcd_loses_save, [Namespaces, Qemu], Open("the VM's memory is lost");
+    blockcopy_without_etcd_loses_save, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     ejected_cd_pins_image, [Namespaces, Qemu], Open("no VM has the image, but it can't be");
     #[ignore = "needs real libvirt"]
-    interrupted_restore_is_used_up, [Namespaces, Qemu], Open("no guest has run, but the save is refused");
+    interrupted_restore_is_used_up, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     migrated_reader_gets_other_content, [Namespaces, Qemu], Open("with no error, the guest that has read");
     #[ignore = "needs real libvirt"]
     replugged_disk_gives_errors, [Namespaces, Qemu], Open("the guest can't read the disk that has");
     #[ignore = "needs real libvirt"]
-    snapshot_lets_boot_skip_auto_reset, [Namespaces, Qemu], Open("the desktop has booted afresh, and its");
+    snapshot_lets_boot_skip_auto_reset, [Namespaces, Qemu], Fixed;
 }

@@ -116,6 +116,22 @@ fn deleting_leaves_strangers_files_and_a_rescue_of_its_own_epoch() {
 }
 
 #[test]
+fn the_logged_bytes_grow_with_each_batch_and_rescue_and_with_nothing_else() {
+    let mut disk = small();
+    let [first, second] = [0..4, 0..4].map(|range| disk.write(range).logged_bytes());
+    assert!(first < second);
+    disk.record();
+    disk.upkeep().unwrap();
+    let (mark, log) = (disk.checkpoint(), disk.cut_of(2..9));
+    assert_eq!(mark.logged_bytes(), second);
+    let end = block_on(rescue(&disk.array, DISK, disk.epoch, 1, mark.position(), &log, disk.settings)).unwrap();
+    let rescued = disk.find_end(&disk.array).unwrap().view.logged_bytes();
+    assert!(second < rescued);
+    disk.take_over(end);
+    assert_eq!(disk.checkpoint().logged_bytes(), rescued);
+}
+
+#[test]
 fn any_one_rescue_stands_in_for_the_others() {
     let mut disk = small();
     let (mark, log) = (disk.write(0..4).position(), disk.cut_of(2..9));

@@ -245,3 +245,31 @@ fn a_rollout_waits_for_a_save_that_libvirt_has_not_told_of() {
     cluster.ok(&format!("disk reset {} --to later", DISKS[0]));
     assert_eq!(bytes_of_disks(&cluster)[0], 1);
 }
+
+#[test]
+fn a_boot_from_the_xml_of_a_snapshot_does_not_pass_for_a_revert() {
+    let cluster = cluster_of_clones();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS);
+    let dump = libvirt.start();
+    let end = |reason| {
+        libvirt.release(reason);
+        let owed = cluster.socket(0).with_added_extension("libvirt").join("owed");
+        wait_until("no step is owed", || fs::read_dir(&owed).unwrap().next().is_none());
+    };
+    let crash_and_launch = |memory: &str, job: &str| {
+        libvirt.assert_writes(1);
+        end("crashed");
+        let snapshot = format!("<memory snapshot='{memory}'/>{dump}");
+        libvirt.put(&format!("var/lib/libvirt/qemu/snapshot/{VM}/before.xml"), &snapshot);
+        libvirt.put(&format!("run/libvirt/qemu/{VM}.xml"), &format!("<job type='none' async='{job}'/>"));
+        libvirt.launch(None, &dump)
+    };
+    crash_and_launch("no", "start").unwrap();
+    assert_eq!(bytes_of_disks(&cluster), [100, 1]);
+    crash_and_launch("internal", "snapshot").unwrap();
+    assert_eq!(bytes_of_disks(&cluster), [1, 1]);
+    assert_refused(crash_and_launch("internal", "start"), "repeat it");
+    end("failed");
+    libvirt.launch(None, &dump).unwrap();
+    assert_eq!(bytes_of_disks(&cluster), [100, 1]);
+}

@@ -491,3 +491,66 @@ fn the_processes_of_an_earlier_version_keep_no_new_ones_from_their_work() {
     cluster.restart(Node::Etcd(0)).unwrap();
     wait_until("the disk is detached", || is_detached(&cluster));
 }
+
+#[test]
+fn a_restore_whose_host_dies_after_started_can_be_repeated_unless_a_disk_was_written() {
+    let cluster = cluster();
+    let [first, second, third] = [0, 1, 2].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    first.start();
+    first.assert_writes(1);
+    let saved = first.save();
+    first.launch(Some("restore"), &saved).unwrap();
+    let mut qemu = first.connect(DISKS[0]);
+    qemu.read(0, 4096);
+    assert_refused(second.launch(Some("restore"), &saved), CHANGED);
+    cluster.kill(Node::Host(0)).unwrap();
+    second.launch(Some("restore"), &saved).unwrap();
+    assert_eq!(bytes_of_disks(&cluster), [1, 1]);
+
+    second.connect(DISKS[1]).write(0, &[2; 512]);
+    DISKS.iter().for_each(|disk| cluster.detach_all(disk));
+    assert_refused(third.launch(Some("restore"), &saved), &format!("disk {} {CHANGED}", DISKS[1]));
+}
+
+#[test]
+fn a_disk_that_a_vm_has_got_while_etcd_is_down_is_saved_with_it() {
+    let cluster = cluster();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.start();
+    cluster.ok(&format!("disk attach {} --host host-0 --as vm", DISKS[1]));
+    libvirt.add_disk(DISKS[1], &[]);
+    let (token, qemu) = (cluster.current_token(DISKS[1]).to_string(), libvirt.connect(DISKS[1]));
+    cluster.kill(Node::Etcd(0)).unwrap();
+    libvirt.put("devices", &libvirt.devices);
+    libvirt.put("run/libvirt/qemu/vm.xml", "");
+    wait_until("the stamp has the new token", || libvirt.metadata_now().contains(&token));
+    drop(qemu);
+    let saved = libvirt.metadata_now();
+    libvirt.release_with(&libvirt.xml(&saved), "saved");
+    cluster.restart(Node::Etcd(0)).unwrap();
+    wait_until("the disks are detached", || is_detached(&cluster));
+    libvirt.launch(Some("restore"), &saved).unwrap();
+}
+
+#[test]
+fn a_save_that_is_ahead_of_its_stamp_can_be_confirmed() {
+    let cluster = cluster();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let save_and_restore = |libvirt: &Libvirt, stamp: &str| {
+        libvirt.release_with(&libvirt.xml(stamp), "saved");
+        wait_until("the disks are detached", || is_detached(&cluster));
+        confirm(libvirt, stamp);
+        libvirt.launch(Some("restore"), stamp).unwrap();
+        libvirt.assert_writes(1);
+    };
+    libvirt.start();
+    save_and_restore(&libvirt, "");
+
+    let stamp = libvirt.metadata();
+    cluster.ok(&format!("disk attach {} --host host-0 --as vm", DISKS[1]));
+    libvirt.add_disk(DISKS[1], &[]);
+    libvirt.put("devices", &libvirt.devices);
+    libvirt.put("run/libvirt/qemu/vm.xml", "");
+    libvirt.metadata();
+    save_and_restore(&libvirt, &stamp);
+}
