@@ -12,7 +12,7 @@ The models that made and tested the fixes read these gaps in the code. None has 
 | Power cuts | An owner that dies between a checkpoint and telling its peer may leave writes unlogged for over 10 s |
 | Revocation | NBD clients, and commands on a site with its own etcd, don't check a server against the revocations |
 | Restores | `--skip-bad-blocks` during a short failure of the array turns sound blocks into zeros |
-| Readers | A QEMU that has another process name may reconnect to other content |
+| Readers | One may reconnect to other content through a relay, or over TCP after the network has reset its connection or the host has rebooted. So may one whose VM migrates while the source's daemon is down |
 | Imports | A raw disk that holds one container or compressed stream and only zeros besides is converted, unless it is named `.raw`. A writer that stalls for a whole import goes unnoticed |
 | Upgrades | A clone without a digest that the preview has upgraded is not served, and its release is unchecked. A slow copy of 0.2.0's array in which blocks were only overwritten passes |
 
@@ -34,7 +34,6 @@ The models that made and tested the fixes read these gaps in the code. None has 
 
 ## Others
 
-- While etcd is down, a host offers a reader the size that it last saw. If the disk was resized since, that reader gets only errors.
 - A drain that is stuck on a rotten block of a segment advises a reopen, which names the damage and mends nothing.
 - `status` doesn't show how much of a volume is unchecked. `disk check` does, but doesn't check manifests.
 

@@ -4,4 +4,9 @@
 
 **Cause.** A delete asks only the hosts of a disk's attachments. A reader has none, and may be on any host.
 
-**Open,** and untried. The script delete-ignores-readers shows it. `image delete` asks every host, but refuses while any one is silent, which is too much for a disk.
+**Fix.** A delete asks every member for its readers, once for all its disks, and names the process in its refusal. `--force` goes ahead, as does Proxmox's free.
+A silent host is no obstacle, or one failed host would stop every delete. Its readers get errors.
+
+**Test.** The script delete-ignores-readers.
+
+**Cost.** One question to each host, and up to 5 s while a member is silent. A script that deletes disks under their readers needs `--force`.

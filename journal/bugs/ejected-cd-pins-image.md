@@ -4,4 +4,8 @@
 
 **Cause.** QEMU closes the idle CD without connecting again, so its note stays while the process lives, and `Users::idle` counts it. By the code, `evacuate` counts it too. The cause is that of ejected-volume-cannot-be-freed, which now extends to images.
 
-**Open.** The script of this name shows it.
+**Fix.** That of [replugged-disk-gives-errors](replugged-disk-gives-errors.md): a reader doesn't count if libvirt's XML of its VM lacks the export.
+
+**Test.** The script of this name.
+
+**Cost.** The same. Any other QEMU still keeps the image until it ends.

@@ -196,8 +196,10 @@ impl Catalog {
         let mut look_up = std::pin::pin!(self.mailbox.command(record.id, Command::LookUp));
         let mut answer = timeout(DESCRIBE_WITHIN, &mut look_up).await.ok();
         let snapshot = asked.strip_prefix(&*record.name).and_then(|rest| rest.strip_prefix('/'));
-        // No head shows the snapshots.
-        if snapshot.is_none() && !matches!(answer, Some(Some(Ok(_) | Err(CommandError::Deleted)))) {
+        // No head shows the snapshots. A resize tells only the hosts of attachments, so a reader's size needs etcd.
+        let may_guess = snapshot.is_none() && (no_etcd.is_none() || asked.contains('@'));
+        let silent = if no_etcd.is_some() { "etcd" } else { "the array" };
+        if may_guess && !matches!(answer, Some(Some(Ok(_) | Err(CommandError::Deleted)))) {
             let witnessed = match no_etcd {
                 None => self.etcd.witness(record.id).await.map(|entry| entry.map(|it| it.head)),
                 Some(error) => Err(error),
@@ -235,7 +237,7 @@ impl Catalog {
             }
             Some(Err(CommandError::Deleted)) => Err(Refusal::Final(unknown(&record.name))),
             Some(Err(error)) => Err(Refusal::ForNow(format!("disk {} waits: {error}", record.name))),
-            _ => Err(Refusal::ForNow(format!("disk {} waits: the array doesn't answer", record.name))),
+            _ => Err(Refusal::ForNow(format!("disk {} waits: {silent} doesn't answer", record.name))),
         }
     }
 

@@ -10,10 +10,10 @@ use super::home_locks::HomeLocks;
 use super::mailbox::{Event, Mailbox};
 use super::migrations::Migrations;
 use super::opened::Opened;
-use super::users::{Note, Process, Reading, Stage, Users};
+use super::users::{Note, Process, Stage, Users};
 use blockpool_array::Array;
 use blockpool_block::{DiskId, Incarnation};
-use blockpool_cluster::links::{self, Answer, Caller, Question, TokenUser};
+use blockpool_cluster::links::{self, Answer, Caller, Question, Reading, TokenUser};
 use blockpool_cluster::socket::Established;
 use blockpool_cluster::tls::{Gate, Knock, Pass};
 use blockpool_disk::{Command, CommandError};
@@ -122,6 +122,14 @@ impl Handshakes {
                 Some(Answer::User(if has_client { TokenUser::Connected } else { self.users.awaited_user(token) }))
             }
             Question::ReaderOf(name) => Some(Answer::User(self.users.reader_of(&name))),
+            Question::Readers => {
+                // Reading a command line may wait for its process.
+                tokio::task::spawn_blocking(move || self.users.readers()).await.ok().map(Answer::Readers)
+            }
+            Question::ForgetReaders(name) => {
+                self.users.forget_unseen_readers(&name);
+                Some(Answer::Noted)
+            }
             Question::Plug(export) => {
                 self.users.plug(&export);
                 Some(Answer::Noted)
@@ -247,8 +255,16 @@ impl Handshakes {
         let (home, size_bytes) = (opened.home().cloned(), info.size_bytes);
         let reading = opened.content_read().map(|content| Reading { content, machine: self.machine });
         let mut note = Note { process, export: name.into(), disk: opened.disk(), token, home, size_bytes, reading };
-        // It is not refused, since only its own hang-up shows that it will open the name anew (D16).
         if let Some(earlier) = self.users.outdated_reading(&note) {
+            if process.is_none() {
+                let why = format!(
+                    "{name:?} has other content than a reader on this machine had when its connection was cut, and this \
+                     may be that reader; once that has ended, run `blockpool disk detach {} --readers`",
+                    opened.name
+                );
+                return Err(self.catalog.log_refusal(&opened.name, why));
+            }
+            // A known process is let in, since its own hang-up shows that it will open the name anew (D16).
             let why = format!("{name:?} has other content than its reader had, which gets errors until it hangs up");
             let why = self.catalog.log_refusal(&opened.name, why);
             opened.fail_all_requests().ok_or(why)?;

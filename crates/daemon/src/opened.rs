@@ -3,8 +3,9 @@
 use super::access::{Access, Transport};
 use super::activity::Meter;
 use super::home_locks::HomeLock;
-use super::users::{Content, Visit};
+use super::users::Visit;
 use blockpool_block::{DiskId, Volume, VolumeName};
+use blockpool_cluster::links::Content;
 use blockpool_disk::Aspect;
 use blockpool_host::Export;
 use blockpool_nbd::Context;

@@ -334,7 +334,13 @@ pub enum AttachmentCommand {
         /// The disk's name
         disk: String,
         /// From `blockpool disk attach --json` or `blockpool disk list`
-        token: Token,
+        #[arg(required_unless_present = "readers")]
+        token: Option<Token>,
+        /// Say instead that the disk's readers over TCP whose connections were cut have ended
+        // Lets their machines read the disk again after a reset. Off, since one that lives would reconnect into other
+        // content. Use it when a refusal names it (journal/bugs/neighbour-lets-tcp-reader-mix.md).
+        #[arg(long, conflicts_with = "token")]
+        readers: bool,
     },
     /// End a migration: the source's attachment goes, and the destination's writes go ahead
     ///
@@ -497,7 +503,7 @@ pub enum DiskCommand {
         #[arg(long)]
         json: bool,
     },
-    /// Delete disks, with their folders and volumes; refused for one that is attached
+    /// Delete disks, with their folders and volumes; refused for one that is attached or being read
     ///
     /// It also deletes a disk that is waiting, or whose folder is lost. After an interruption, run the same command
     /// again. For a name that is half adopted or half released, it frees the name and keeps the volume.
@@ -505,7 +511,7 @@ pub enum DiskCommand {
         /// The disks' names
         #[arg(value_name = "NAME", required = true)]
         names: Vec<String>,
-        /// Delete a disk that is attached, saved or under an overlay too, unless it is in use or its hosts don't answer
+        /// Delete a disk that is attached, read, saved or under an overlay too, unless a token is in use or its hosts don't answer
         // Gains a way out for a disk that can be neither detached nor reopened. Off, since a VM may be about to start
         // on the disk. Use it when the refusal names it (journal/making-and-removing-disks.md).
         #[arg(long)]

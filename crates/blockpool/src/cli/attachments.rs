@@ -33,7 +33,8 @@ pub async fn run(
 ) -> Result<ExitCode> {
     match command {
         AttachmentCommand::Attach(arguments) => attach(operator, config, config_path, arguments).await?,
-        AttachmentCommand::Detach { disk, token } => operator.detach(&disk, token).await?,
+        AttachmentCommand::Detach { disk, token: Some(token), .. } => operator.detach(&disk, token).await?,
+        AttachmentCommand::Detach { disk, token: None, .. } => operator.forget_readers(&disk).await?,
         AttachmentCommand::Handover { disk, token, to } => {
             if let Some(incoming) = to {
                 operator.ensure_source_has_not_run(&disk, incoming).await?;

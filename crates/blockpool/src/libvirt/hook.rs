@@ -3,7 +3,7 @@
 use super::domain::{Access, Domain};
 use super::files::Files;
 use super::stamp::Way;
-use super::{admission, announcing, arrival, departure, save_file, virsh, watch};
+use super::{admission, announcing, arrival, departure, readers, save_file, virsh, watch};
 use crate::manager::background::log;
 use crate::manager::ending::resume_retries;
 use crate::manager::site::{Manager, Site};
@@ -68,6 +68,10 @@ async fn answer(config: &Path, files: &Files, call: Call<'_>, xml: &str) -> Resu
     let wanted = site.wanted_by(&domain);
     let is_other_vm = wanted.as_ref().is_ok_and(Vec::is_empty);
     let announce = |way| announcing::announce(&domain, way, site.named_sources(&domain).map(|source| &source.disk));
+    // A disk may be reset between the two calls. By the second, this host's QEMU is bound to the content that it has opened.
+    if call == Call::Migrate || call == Call::Started && files.loads_memory().unwrap_or(false) {
+        readers::ensure_can_migrate(&site, &domain).await?;
+    }
     match call {
         // It may have had a disk that was unplugged.
         Call::Release { reason } => match departure::release(&site, &domain, files, reason).await {

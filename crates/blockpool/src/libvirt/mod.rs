@@ -15,6 +15,7 @@ mod hook;
 mod newcomers;
 mod notes;
 mod plug;
+mod readers;
 mod resize;
 mod save_file;
 mod stamp;

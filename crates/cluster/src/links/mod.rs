@@ -7,6 +7,7 @@ mod frame;
 mod health;
 mod hello;
 mod operator;
+mod readers;
 mod table;
 mod traffic;
 
@@ -14,5 +15,6 @@ pub use frame::Splitter;
 pub use health::{ArrayHealth, Trouble};
 pub use hello::{Caller, Greeted, Lane, answer, dial};
 pub use operator::{Answer, HostClient, HostStatus, Question, TokenUser, serve_operator};
+pub use readers::{Content, Reader, Reading};
 pub use table::{Dial, LinkStats, Links};
 pub use traffic::{ExportTraffic, Reads, Tally, Traffic};

@@ -3,6 +3,7 @@
 use super::frame::{read_json, write_json};
 use super::health::ArrayHealth;
 use super::hello::{CallFor, greet};
+use super::readers::Reader;
 use super::traffic::{ExportTraffic, Reads};
 use crate::tls::{Credentials, Serial};
 use blockpool_block::{DiskId, DiskRecord, Fingerprint, Image, Incarnation, SessionId, Token, VisitId, Volume};
@@ -87,6 +88,10 @@ pub enum Question {
     UserOf(Token),
     /// Who on this host reads a disk of this name, or would reconnect to one?
     ReaderOf(String),
+    /// Those of all disks.
+    Readers,
+    /// No reader of this name whose process this host can't see will reconnect.
+    ForgetReaders(String),
     /// A process that has had another token under this export's name may have the present one.
     Plug(String),
     /// Close the token's connections, so that its client makes a new handshake.
@@ -115,6 +120,7 @@ pub enum Answer {
     Status(Box<HostStatus>),
     Disk(Box<Result<Outcome, CommandError>>),
     User(TokenUser),
+    Readers(Vec<Reader>),
     /// None if it is unreadable.
     FirstBlock(Option<Vec<u8>>),
     Noted,
@@ -176,6 +182,16 @@ impl HostClient {
     pub async fn reader_of(&self, disk: &str) -> io::Result<TokenUser> {
         let Answer::User(user) = self.ask(Question::ReaderOf(disk.into())).await? else { return Err(wrong_answer()) };
         Ok(user)
+    }
+
+    pub async fn readers(&self) -> io::Result<Vec<Reader>> {
+        let Answer::Readers(readers) = self.ask(Question::Readers).await? else { return Err(wrong_answer()) };
+        Ok(readers)
+    }
+
+    pub async fn forget_readers(&self, disk: &str) -> io::Result<()> {
+        let Answer::Noted = self.ask(Question::ForgetReaders(disk.into())).await? else { return Err(wrong_answer()) };
+        Ok(())
     }
 
     pub async fn plug(&self, export: &str) -> io::Result<()> {

@@ -3,16 +3,17 @@
 //! QEMU connects again only for a request, so an idle VM may have no connection for hours after a daemon's restart. A
 //! client therefore stays a user until it has itself hung up, or its process has ended.
 
+mod libvirt;
 mod notebook;
 mod process;
 mod unnoted;
 
-pub use notebook::{Content, Note, Reading};
+pub use notebook::Note;
 pub use process::Process;
 pub use unnoted::presume;
 
 use blockpool_block::{DiskId, Map, Token, Volume};
-use blockpool_cluster::links::TokenUser;
+use blockpool_cluster::links::{Reader, TokenUser};
 use notebook::Notebook;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -31,6 +32,13 @@ struct User {
     visits: usize,
     /// A daemon has ended one of its connections, and it has not hung up since. So it may come back.
     is_awaited: bool,
+}
+
+impl User {
+    /// It stands for every reader of that export on a machine.
+    fn is_unseen_reader(&self) -> bool {
+        self.note.process.is_none() && self.note.reading.is_some()
+    }
 }
 
 /// One connection of a user, from its handshake on.
@@ -113,6 +121,10 @@ impl Users {
                 && it.reading.is_some_and(|then| then.machine == now.machine && (it.disk, then) != (note.disk, now))
         };
         let earlier = self.state().users.values().find(|it| it.is_awaited && differs(&it.note))?.note.clone();
+        if is_unplugged(&earlier) {
+            self.state().forget(|it| differs(&it.note));
+            return None;
+        }
         note.process.is_none_or(Process::reconnects_unasked).then_some(earlier)
     }
 
@@ -137,18 +149,32 @@ impl Users {
         self.user(|it| it.note.export.split('/').next() == Some(name))
     }
 
+    pub fn readers(&self) -> Vec<Reader> {
+        let of = |Note { process, export, disk, reading, .. }| {
+            let pid = process.map(|it| it.pid);
+            Some(Reader { export, disk: disk?, reading: reading?, pid, vm: process.and_then(Process::vm) })
+        };
+        let notes = self.living(|it| it.note.token.is_none() && (it.visits > 0 || !it.is_unseen_reader()));
+        notes.into_iter().filter_map(of).collect()
+    }
+
+    /// The operator's word that those whose connections were ended will not come back.
+    pub fn forget_unseen_readers(&self, name: &str) {
+        let (is_meant, mut state) = (|it: &User| it.is_unseen_reader() && it.note.name() == name, self.state());
+        state.users.values_mut().filter(|it| is_meant(it)).for_each(|it| it.is_awaited = false);
+        state.forget(is_meant);
+    }
+
     /// The name of the disk or image of each living process that has yet to reconnect.
     pub fn idle(&self) -> Vec<String> {
-        let of = |User { note, .. }: &User| Some((note.process?, note.export.split(['@', '/']).next()?.to_owned()));
-        let idle = Vec::from_iter(self.state().users.values().filter(|it| it.visits == 0).filter_map(of));
-        idle.into_iter().filter(|(process, _)| !process.has_ended()).map(|(_, name)| name).collect()
+        self.living(|it| it.visits == 0 && it.note.process.is_some()).iter().map(|it| it.name().into()).collect()
     }
 
     fn user(&self, is_meant: impl Fn(&User) -> bool) -> TokenUser {
-        let processes = self.processes(is_meant);
-        match processes.iter().flatten().find(|process| !process.has_ended()) {
+        let notes = self.living(is_meant);
+        match notes.iter().find_map(|it| it.process) {
             Some(process) => TokenUser::Idle { pid: process.pid },
-            None if processes.contains(&None) => TokenUser::Unseen,
+            None if !notes.is_empty() => TokenUser::Unseen,
             None => TokenUser::Nobody,
         }
     }
@@ -159,7 +185,8 @@ impl Users {
     }
 
     pub fn forget_ended(&self) {
-        let mut ended = self.processes(|it| it.visits == 0);
+        let mut ended =
+            Vec::from_iter(self.state().users.values().filter(|it| it.visits == 0).map(|it| it.note.process));
         ended.retain(|process| process.is_some_and(Process::has_ended));
         self.state().forget(|it| ended.contains(&it.note.process));
     }
@@ -170,14 +197,23 @@ impl Users {
         self.state().users.values().filter(|it| it.is_awaited).filter_map(of).collect()
     }
 
-    /// The driver takes the lock too, so no process is looked at under it.
-    fn processes(&self, is_meant: impl Fn(&User) -> bool) -> Vec<Option<Process>> {
-        self.state().users.values().filter(|it| is_meant(it)).map(|it| it.note.process).collect()
+    /// Leaves out those that are known to have gone. The driver takes the lock too, so no process is looked at under it.
+    fn living(&self, is_meant: impl Fn(&User) -> bool) -> Vec<Note> {
+        let meant = Vec::from_iter(
+            self.state().users.values().filter(|it| is_meant(it)).map(|it| (it.note.clone(), it.visits)),
+        );
+        let has_gone =
+            |note: &Note, visits| note.process.is_some_and(Process::has_ended) || visits == 0 && is_unplugged(note);
+        meant.into_iter().filter(|(note, visits)| !has_gone(note, *visits)).map(|(note, _)| note).collect()
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock().expect("nothing panics under this lock")
     }
+}
+
+fn is_unplugged(note: &Note) -> bool {
+    note.reading.is_some() && note.process.is_some_and(|process| libvirt::has_closed(process, &note.export))
 }
 
 impl State {
@@ -227,6 +263,8 @@ impl Drop for Visit {
         match self.stage {
             Stage::Handshake => {}
             Stage::Connected => user.is_awaited = true,
+            // Another program on that machine may be the one that is awaited.
+            Stage::Departed if user.is_unseen_reader() => {}
             Stage::Departed => user.is_awaited = false,
         }
         if user.visits == 0 && !user.is_awaited {

@@ -1,12 +1,11 @@
 //! The notes' files, in a folder beside the NBD socket. They outlive the daemon, and like the VMs they end with a reboot.
 
 use super::process::Process;
-use blockpool_block::{DiskId, ImageId, Token, Volume};
-use blockpool_store::Position;
+use blockpool_block::{DiskId, Token, Volume};
+use blockpool_cluster::links::Reading;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, DirBuilder};
 use std::io;
-use std::net::IpAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
@@ -28,20 +27,11 @@ pub struct Note {
     pub reading: Option<Reading>,
 }
 
-/// What a client without a token reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reading {
-    pub content: Content,
-    /// Over TCP, this is all that tells readers apart.
-    pub machine: Option<IpAddr>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Content {
-    /// The disk itself, with this [`blockpool_disk::Head::content_since`].
-    Since(u32),
-    Snapshot(Position),
-    Image(ImageId),
+impl Note {
+    /// That of the disk or image.
+    pub fn name(&self) -> &str {
+        self.export.split_once(['@', '/']).map_or(&self.export, |(name, _)| name)
+    }
 }
 
 enum Job {

@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// A QEMU gets its disks by one of these, or through a monitor that one of these opens.
+const QEMU_OPTIONS: [&str; 6] = ["-blockdev", "-drive", "-cdrom", "-qmp", "-mon", "-monitor"];
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Process {
     pub pid: i32,
@@ -20,9 +23,28 @@ impl Process {
         self.program().is_some_and(|name| name.starts_with("qemu") || name == "kvm")
     }
 
+    /// The UUID that libvirt has given its QEMU.
+    pub fn vm(self) -> Option<String> {
+        self.option("-uuid")
+    }
+
+    /// The word that follows this one on its command line.
+    pub fn option(self, name: &str) -> Option<String> {
+        let words = procfs::process::Process::new(self.pid).and_then(|it| it.cmdline()).ok()?;
+        words.into_iter().skip_while(|word| word != name).nth(1)
+    }
+
+    /// Its number in its own namespace.
+    pub fn own_pid(self) -> Option<i32> {
+        procfs::process::Process::new(self.pid).and_then(|it| it.status()).ok()?.nspid?.pop()
+    }
+
     /// Whether it is an NBD client that hides a lost connection from its user. Any other program opens an export anew.
     pub fn reconnects_unasked(self) -> bool {
-        self.is_qemu() || self.program().is_none_or(|name| matches!(&*name, "nbd-client" | "nbdkit"))
+        // QEMU's process can be given any name.
+        self.is_qemu()
+            || QEMU_OPTIONS.iter().any(|name| self.option(name).is_some())
+            || self.program().is_none_or(|name| matches!(&*name, "nbd-client" | "nbdkit"))
     }
 
     fn program(self) -> Option<String> {

@@ -23,6 +23,9 @@ scripts! {
     evacuate_misses_idle_vm, [Qemu], Fixed;
     idle_tcp_vm_loses_disk_to_attach, [Qemu], Fixed;
     image_delete_misses_idle_vm, [Qemu], Fixed;
-    delete_ignores_readers, [], Open("deleted under its reader");
+    delete_ignores_readers, [], Fixed;
+    reader_is_offered_stale_size, [], Fixed;
+    renamed_qemu_gets_other_content, [Qemu], Fixed;
+    tcp_reader_is_awaited_until_detached, [], Fixed;
     image_delete_misses_idle_reader, [], Fixed;
 }

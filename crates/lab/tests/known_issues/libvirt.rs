@@ -150,13 +150,13 @@ scripts! {
     #[ignore = "needs real libvirt"]
     blockcopy_without_etcd_loses_save, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    ejected_cd_pins_image, [Namespaces, Qemu], Open("no VM has the image, but it can't be");
+    ejected_cd_pins_image, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     interrupted_restore_is_used_up, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    migrated_reader_gets_other_content, [Namespaces, Qemu], Open("with no error, the guest that has read");
+    migrated_reader_gets_other_content, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    replugged_disk_gives_errors, [Namespaces, Qemu], Open("the guest can't read the disk that has");
+    replugged_disk_gives_errors, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     snapshot_lets_boot_skip_auto_reset, [Namespaces, Qemu], Fixed;
 }

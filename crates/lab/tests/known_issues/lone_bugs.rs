@@ -66,7 +66,7 @@ scripts! {
     dead_tcp_reader_fails_next_backup, [], Open("and its copy fails");
     #[ignore = "depends on a race or on the machine's speed"]
     export_walks_adopted_holes, [], Open("exporting 1 MiB of data has not ended");
-    neighbour_lets_tcp_reader_mix, [], Open("with no error, the reader has gone on in");
+    neighbour_lets_tcp_reader_mix, [], Fixed;
     new_mount_point_stops_join, [Namespaces], Open("no host can join, since etcd's port looks");
     #[ignore = "needs the programs of the preview"]
     previews_array_cannot_go_to_new_machines, [Namespaces], Open("init --recover demands the upgrade, and");

@@ -1,0 +1,11 @@
+# reader-is-offered-stale-size
+
+**Found** by a model that read the code, and shown by another. A disk is grown. While etcd is down, a host that had served it before tells a new reader the old size, and that reader then gets only errors.
+
+**Cause.** The handshake guessed from the record that the host saw last, and a resize tells only the hosts of attachments.
+
+**Fix.** Without etcd, a reader gets no guess. Its handshake waits for the disk's own description, as its first read would have.
+
+**Test.** The script of this name.
+
+**Cost.** If etcd stays down for 30 s, a reader of a disk without an owner is refused. It used to connect and hang.
