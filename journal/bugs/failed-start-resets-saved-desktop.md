@@ -1,13 +1,12 @@
 # failed-start-resets-saved-desktop
 
-**Found** by a model, which read it in the code. A desktop with auto-reset is saved to a file. A `virsh start` then fails in QEMU. The disk is reset all the same, so the save is lost, as it would be had the start worked.
+**Found** by a model, as a tester. A desktop is saved to a file. A `virsh start` that fails before any QEMU runs resets its disk all the same, and the save can never be restored.
+libvirt.md says that the disk of a VM that fails to start is kept (P75).
 
-**Cause.** The reset must come before QEMU opens the disk, and libvirt's next call comes only when the guest runs or the start has failed.
+**Cause.** `prepare` makes the reset (`attach_afresh` in libvirt/arrival.rs), before libvirt has checked anything. `Parting::back_to` undoes only the attach after it.
 
-**Open.** The script of this name shows it. These were weighed, and none was built:
+**Fix.** If a boot would reset a saved disk, `prepare` only judges. The reset and the attach follow at `start`, after libvirt has checked the VM's files, networks and devices. [A failure of QEMU itself](failed-qemu-resets-saved-desktop.md) is still too late.
 
-| Option | Why not |
-|---|---|
-| Reset at `start`, and not at `prepare` | That call is before QEMU too, so it covers only libvirt's own failures |
-| Reset at `started`, and have the boot repeated | It fails each `start --force-boot` once, and before libvirt 10.5 each boot of a desktop |
-| Take a snapshot first, and revert after a failure | A crash would leave the last user's data in a snapshot, which also pins the old image. The revert would undo a rollout |
+**Test.** The script of this name, and `a_boot_that_libvirt_gives_up_before_qemu_keeps_the_save`.
+
+**Cost.** Such a boot judges its disks twice. Before libvirt 10.5 that is each boot of a used desktop.

@@ -38,8 +38,20 @@ async fn in_time<T>(disk: &str, work: impl Future<Output = Result<T>>) -> Result
     timeout(GIVE_UP_AFTER, work).await.with_context(|| format!("disk {disk} doesn't answer; see `blockpool status`"))?
 }
 
-/// Attaches all of the VM's disks, or none.
 pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Files) -> Result<()> {
+    arrive(site, domain, wanted, files, true).await
+}
+
+/// The last call before QEMU's start.
+pub async fn start(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Files) -> Result<()> {
+    if site.ledger.unstarted(&domain.uuid)?.stage == Stage::Deferred {
+        arrive(site, domain, wanted, files, false).await?;
+    }
+    Ok(())
+}
+
+/// Attaches all of the VM's disks, or none.
+async fn arrive(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Files, may_defer: bool) -> Result<()> {
     let (vm, announcement) = (&domain.uuid, announcing::take(site, domain, files)?);
     let saved = announcement.filter(|it| it.way == Way::Restore).map(|it| &it.from);
     departure::end_earlier_run(site, vm, saved).await?;
@@ -69,6 +81,21 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
     };
     let verdicts = try_join_all(wanted.iter().map(judge)).await?;
 
+    // A revert ends the VM, and starts it from the snapshot's XML, which has the stamp of that time, if any.
+    let has_live_xml = domain.stamp.serial.map(|serial| files.is_defined_with(serial)).transpose()? == Some(false);
+    let is_snapshots = files.has_snapshot_with(domain.stamp.serial)?;
+    let is_revert = |head: &Head| {
+        let has_just_ended = head.attachments.last_writer == Some(vm.ended_for_snapshot());
+        match domain.stamp.serial {
+            Some(_) => has_live_xml && (is_snapshots || has_just_ended),
+            None => is_snapshots && has_just_ended,
+        }
+    };
+    let discards_save = |head: &Head| head.marks.saved && head.switches.auto_reset && !is_revert(head);
+    if may_defer && announcement.is_none() && verdicts.iter().any(|it| discards_save(&it.head)) {
+        return site.ledger.note_unstarted(vm, &Unstarted { stage: Stage::Deferred, ..Unstarted::default() });
+    }
+
     let stage = match saved {
         Some(_) => Stage::Restoring,
         None if verdicts.iter().any(|it| matches!(it.mode, AttachMode::Reserve { .. })) => Stage::Copying,
@@ -80,11 +107,8 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
         site.ledger.note_unstarted(vm, &unstarted.borrow())
     };
     let newcomer = Newcomer { site, operator: &operator, vm, note_undo: &note_undo };
-    // A revert ends the VM, and starts it from the snapshot's XML, which has the stamp of that time.
-    let has_live_xml = domain.stamp.serial.map(|serial| files.is_defined_with(serial)).transpose()? == Some(false);
-    let is_snapshots = domain.stamp.serial.map(|serial| files.has_snapshot_with(serial)).transpose()? == Some(true);
     let attach = async |(wanted, Verdict { mode, mut head, interrupted }): (&Wanted, Verdict)| match announcement {
-        None if has_live_xml && (is_snapshots || head.attachments.last_writer == Some(vm.ended_for_snapshot())) => {
+        None if is_revert(&head) => {
             let token = Token(rand::random());
             if wanted.layer != Layer::Backing && operator.is_unfit_for_boot(&wanted.disk, &head).await? {
                 unstarted.borrow_mut().spared.push(token);

@@ -51,7 +51,7 @@ pub async fn release(site: &Site, domain: &Domain, files: &Files, reason: &str) 
     let has_never_run = |stage| match stage {
         Stage::Restoring => !is_orderly,
         Stage::Copying => !is_orderly && domain.announcement.is_some(),
-        Stage::Running => false,
+        Stage::Running | Stage::Deferred => false,
         Stage::Booting => reason == "failed",
         // The watcher removes the announcement as soon as the restore has ended.
         Stage::Resumed => reason == "failed" && domain.announcement.is_some(),
@@ -149,7 +149,12 @@ fn step_for(
         "unknown" | "crashed" | "daemon" => {
             Parting { last_writer: unconfirmed(&domain.stamp, held), may_be_saved: memory.is_some(), ..ended }
         }
-        "from-snapshot" | "from snapshot" => Parting { last_writer: Some(domain.uuid.ended_for_snapshot()), ..ended },
+        // A revert is about to load memory from the disk, or a snapshot has just stored it.
+        "from-snapshot" | "from snapshot" => Parting {
+            last_writer: Some(domain.uuid.ended_for_snapshot()),
+            marks: MarkChange { saved: source.map(|_| true), ..marks },
+            ..ended
+        },
         _ => ended,
     })
 }

@@ -142,11 +142,9 @@ impl Layer {
     fn of(holder: Node) -> Layer {
         let is_backing = holder.ancestors().any(|node| node.has_tag_name("backingStore"));
         let format = child(holder, "driver").and_then(|driver| driver.attribute("type")).or(holder.attribute("format"));
-        // libvirt makes that overlay at the VM's start, and deletes it at its end.
-        let is_transient = holder.parent_element().is_some_and(|disk| child(disk, "transient").is_some());
         match format {
-            _ if is_backing && !is_transient => Layer::Backing,
-            _ if is_backing || child(holder, "readonly").is_some() => Layer::ReadOnly,
+            _ if is_backing => Layer::Backing,
+            _ if child(holder, "readonly").is_some() => Layer::ReadOnly,
             Some("qcow2") if holder.has_tag_name("nvram") => Layer::Qcow2Variables,
             Some("qcow2") => Layer::Qcow2,
             _ => Layer::Raw,

@@ -49,12 +49,13 @@ impl Files {
         Ok(text_of(&self.definition)?.contains(NAMESPACE))
     }
 
-    /// Whether one of the snapshots to which libvirt can revert the VM has the stamp with this serial number. With a disk
-    /// on the network, that is only an internal one.
-    pub fn has_snapshot_with(&self, serial: u64) -> Result<bool> {
+    /// Whether one of the snapshots to which libvirt can revert the VM has the stamp with this serial number, or has
+    /// none either. With a disk on the network, that is only an internal one.
+    pub fn has_snapshot_with(&self, serial: Option<u64>) -> Result<bool> {
         for entry in unless_missing(&self.snapshots, fs::read_dir(&self.snapshots))?.into_iter().flatten() {
             let snapshot = text_of(&entry?.path())?;
-            if snapshot.contains(&serial.to_string()) && !is_external(&snapshot) {
+            let is_alike = serial.map_or(!snapshot.contains(NAMESPACE), |it| snapshot.contains(&it.to_string()));
+            if is_alike && !is_external(&snapshot) {
                 return Ok(true);
             }
         }

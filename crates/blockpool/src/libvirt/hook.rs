@@ -15,6 +15,7 @@ enum Call<'a> {
     Migrate,
     Restore,
     Prepare,
+    Start,
     Started,
     Release { reason: &'a str },
     Reconnect,
@@ -27,6 +28,7 @@ pub async fn hook(config: &Path, files: &Files, operation: &str, reason: &str) -
         "migrate" => Call::Migrate,
         "restore" => Call::Restore,
         "prepare" => Call::Prepare,
+        "start" => Call::Start,
         "started" => Call::Started,
         "release" => Call::Release { reason },
         "reconnect" => Call::Reconnect,
@@ -91,6 +93,7 @@ async fn answer(config: &Path, files: &Files, call: Call<'_>, xml: &str) -> Resu
             return Ok(Some(xml));
         }
         Call::Prepare => arrival::prepare(&site, &domain, &wanted?, files).await?,
+        Call::Start => arrival::start(&site, &domain, &wanted?, files).await?,
         Call::Started => arrival::started(&site, &domain, &wanted?, files).await?,
         Call::Reconnect => {
             watch::start(&site, &domain.uuid, files.root(), true)?;

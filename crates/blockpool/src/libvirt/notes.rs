@@ -41,6 +41,8 @@ pub enum Stage {
     /// The guest may run before `started` is called.
     #[default]
     Booting,
+    /// A boot would discard what a save needs, so it gets its disks only at `start`, after libvirt's own checks.
+    Deferred,
     /// The guest can't run before `started` has succeeded.
     Restoring,
     /// That has succeeded, but a later hook may still fail the restore.

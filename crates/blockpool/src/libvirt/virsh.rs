@@ -9,6 +9,9 @@ use std::sync::LazyLock;
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout};
 
+/// The line that virsh prints along with the event of a job that has copied only disks.
+const BACKUP_JOB: &[u8] = b"\toperation: 9\n";
+
 #[derive(Debug, thiserror::Error)]
 pub enum VirshError {
     #[error("can't run virsh, which is in the package libvirt-clients: {0}")]
@@ -144,6 +147,7 @@ impl Events {
                     return Ok(Event::Resumed);
                 }
                 Some("lifecycle") if line.contains("': Defined ") => return Ok(Event::XmlMayHaveChanged),
+                Some("job-completed") if self.lines.get_ref().buffer().starts_with(BACKUP_JOB) => {}
                 Some("job-completed") => return Ok(Event::MemoryMayBeCopied),
                 Some("metadata-change" | "device-added" | "device-removed" | "block-job-2") => {
                     return Ok(Event::XmlMayHaveChanged);

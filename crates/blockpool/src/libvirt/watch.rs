@@ -18,7 +18,7 @@ use blockpool_daemon::token_open_here;
 use blockpool_disk::MarkChange;
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::time::{sleep, timeout};
 
 /// Between two looks at a migration.
@@ -28,6 +28,8 @@ const POLL: Duration = Duration::from_millis(100);
 const BLOCKED_AFTER_POLLS: u32 = 20;
 /// libvirt is being restarted, or is busy with this VM.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// No event tells that a disk has got auto-reset.
+const GUARD_EVERY: Duration = Duration::from_secs(3);
 
 /// The VM's earlier watcher ends.
 pub fn start(site: &Site, vm: &Uuid, root: &Path, may_be_incoming: bool) -> Result<()> {
@@ -68,7 +70,8 @@ pub async fn watch(config: &Path, vm: &Uuid, root: &Path, number: u64, may_be_in
         left: BTreeSet::new(),
         unmarked: BTreeSet::new(),
         overlaid: BTreeSet::new(),
-        persistent: BTreeSet::new(),
+        unguarded: Vec::new(),
+        guard_at: Instant::now(),
     };
     while watcher.is_wanted()? {
         let work = async {
@@ -98,8 +101,10 @@ struct Watcher<'a> {
     unmarked: BTreeSet<Token>,
     /// The tokens whose disks this process has marked so.
     overlaid: BTreeSet<Token>,
-    /// The disks that had no auto-reset when the VM was found to restart at a poweroff.
-    persistent: BTreeSet<String>,
+    /// The disks that the VM writes, if it restarts at a poweroff.
+    unguarded: Vec<String>,
+    /// When to ask next whether one of those has auto-reset.
+    guard_at: Instant,
 }
 
 impl Watcher<'_> {
@@ -174,7 +179,12 @@ impl Watcher<'_> {
             }
             let follow = async {
                 self.end_reservations().await?;
-                if let Some(domain) = domain { self.follow_xml(domain).await.map(Some) } else { Ok(None) }
+                let stamp = if let Some(domain) = domain { Some(self.follow_xml(domain).await?) } else { None };
+                if !self.unguarded.is_empty() && (stamp.is_some() || Instant::now() >= self.guard_at) {
+                    _ = timeout(GUARD_EVERY, self.guard_auto_reset()).await;
+                    self.guard_at = Instant::now() + GUARD_EVERY;
+                }
+                anyhow::Ok(stamp)
             };
             // That may wait for etcd, and a copy of the memory must not. It is begun again after any event.
             let event = tokio::select! {
@@ -203,6 +213,19 @@ impl Watcher<'_> {
                     site.ledger.set_uncopied(vm, if may_have_missed { self.catch_up(serial)? } else { serial })?;
                     return Err(error.into());
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// A restart at a poweroff hides each shutdown from the hook, which is why a boot refuses that setting.
+    async fn guard_auto_reset(&self) -> Result<()> {
+        let (operator, vm) = (self.site.operator().await?, self.vm);
+        for disk in &self.unguarded {
+            if operator.head_of(disk).await?.switches.auto_reset && self.is_wanted()? {
+                virsh::end_at_poweroff(vm)?;
+                log(&format!("VM {vm} ends at its next poweroff after all, since disk {disk} has auto-reset"));
+                break;
             }
         }
         Ok(())
@@ -308,19 +331,9 @@ impl Watcher<'_> {
         if !self.is_wanted()? {
             return Ok(domain.stamp);
         }
-        if !domain.restarts_on_poweroff {
-            self.persistent.clear();
-        }
+        let unguarded = wanted.iter().filter(|it| domain.restarts_on_poweroff && it.layer.is_written());
+        self.unguarded = unguarded.map(|it| it.disk.clone()).collect();
         for Wanted { disk, name, layer } in wanted {
-            // A boot refuses that setting, since it hides each shutdown from the hook.
-            if domain.restarts_on_poweroff && layer.is_written() && !self.persistent.contains(&disk) {
-                if site.operator().await?.head_of(&disk).await?.switches.auto_reset {
-                    virsh::end_at_poweroff(vm)?;
-                    log(&format!("VM {vm} ends at its next poweroff after all, since disk {disk} has auto-reset"));
-                } else {
-                    self.persistent.insert(disk.clone());
-                }
-            }
             let mut own = held.get(&disk).copied();
             if self.may_replace(own)
                 && let Some(token) = site.operator().await?.take_on_for_vm(&disk, &site.host, &name).await?

@@ -6,12 +6,13 @@
 use super::node::Node;
 use super::volume::{ATTACHMENT_NAME, Kind, Volume};
 use super::watch;
-use crate::commands::{AttachMode, AttachOptions};
+use crate::commands::{AttachMode, AttachOptions, Parting};
 use crate::manager::ending::{end, resume_retries};
 use crate::manager::ledger::{Held, Step};
 use crate::manager::site::Site;
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::{Attachment, Token};
+use blockpool_disk::MarkChange;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -56,7 +57,8 @@ pub async fn activate(site: &Site, node: &Node, volume: &Volume, purpose: Purpos
                 bail!("VM {vm} has lost volume {volume}; stop it, and start it afresh");
             }
             let is_configured = !node.users_of(volume)?.is_empty();
-            if !is_configured {
+            // Only a VM that Proxmox has moved here shows that its former node is off.
+            if !is_configured || !node.vms()?.contains(&volume.name.owner) {
                 operator.ensure_known_unused(disk, &operator.head_of(disk).await?).await?;
             }
             // Several tasks may copy a stopped VM's volume at once. The VM gets a token of its own when it starts.
@@ -134,7 +136,9 @@ async fn try_to_end(site: &Site, node: &Node, volume: &Volume, token: Token) -> 
     if !node.running_users_of(volume)?.is_empty() {
         return Ok(true);
     }
+    let marks = MarkChange { saved: Some(node.is_hibernated(volume)?), ..MarkChange::NONE };
+    let detach = Step::Part(Parting { last_writer: Some(token), marks, ..Parting::default() });
     // A VM that is still this node's may have run since it sent its memory, so it hands nothing over (A6).
-    let step = if node.has_as_drive(volume)? { Step::Detach } else { Step::Leave };
+    let step = if node.has_as_drive(volume)? { detach } else { Step::Leave };
     end(site, disk, held, step).await.map(|()| true)
 }

@@ -60,6 +60,17 @@ impl Node {
         Ok(false)
     }
 
+    /// Whether a VM whose memory is saved has it as a drive.
+    pub fn is_hibernated(&self, volume: &Volume) -> Result<bool> {
+        for vm in self.vms()? {
+            let present = self.configuration(vm)?.without_snapshots();
+            if present.uses(volume) && present.0.lines().any(|line| line.starts_with("vmstate:")) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub fn running_users_of(&self, volume: &Volume) -> Result<Vec<VmId>> {
         let mut running = Vec::new();
         for vm in self.users_of(volume)? {

@@ -140,7 +140,21 @@ scripts! {
     #[ignore = "needs real libvirt"]
     internal_snapshot_lets_boot_skip_auto_reset, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    failed_start_resets_saved_desktop, [Namespaces, Qemu], Open("no VM has booted, but the save is lost");
+    failed_qemu_resets_saved_desktop, [Namespaces, Qemu], Open("no VM has booted, but the save is lost");
+    #[ignore = "needs real libvirt"]
+    save_with_xml_after_dump_is_lost, [Namespaces, Qemu], Open("the save has succeeded and is refused for good");
+    #[ignore = "needs real libvirt"]
+    transient_overlay_loses_its_base, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    failed_start_resets_saved_desktop, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    late_auto_reset_misses_poweroffs, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    save_with_xml_after_backup_is_lost, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    rollout_during_revert_resets_running_vm, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    revert_to_early_snapshot_resets_disk, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     stalled_watcher_passes_memory_snapshot, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]

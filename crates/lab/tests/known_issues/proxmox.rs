@@ -11,6 +11,8 @@ scripts! {
     reader_reaches_next_proxmox_snapshot, [Qemu], Fixed;
     reader_reaches_next_template, [Qemu], Fixed;
     task_takes_volume_during_restart, [Qemu], Fixed;
+    rollout_resets_hibernated_proxmox_vm, [Qemu], Fixed;
+    stopped_vms_clone_takes_running_volume, [Qemu], Fixed;
     start_on_former_target_hangs, [Qemu], Fixed;
     ejected_volume_cannot_be_freed, [Qemu], Fixed;
     other_vms_snapshot_drops_handover, [Qemu], Fixed;

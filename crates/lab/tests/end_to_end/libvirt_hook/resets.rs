@@ -253,8 +253,7 @@ fn a_boot_from_the_xml_of_a_snapshot_does_not_pass_for_a_revert() {
     let dump = libvirt.start();
     let end = |reason| {
         libvirt.release(reason);
-        let owed = cluster.socket(0).with_added_extension("libvirt").join("owed");
-        wait_until("no step is owed", || fs::read_dir(&owed).unwrap().next().is_none());
+        wait_for_steps(&libvirt);
     };
     let crash_and_launch = |memory: &str, job: &str| {
         libvirt.assert_writes(1);
@@ -272,4 +271,67 @@ fn a_boot_from_the_xml_of_a_snapshot_does_not_pass_for_a_revert() {
     end("failed");
     libvirt.launch(None, &dump).unwrap();
     assert_eq!(bytes_of_disks(&cluster), [100, 1]);
+}
+
+fn wait_for_steps(libvirt: &Libvirt) {
+    let owed = libvirt.cluster.socket(libvirt.host).with_added_extension("libvirt").join("owed");
+    wait_until("no step is owed", || fs::read_dir(&owed).unwrap().next().is_none());
+}
+
+#[test]
+fn the_disk_under_a_transient_overlay_is_kept() {
+    let cluster = cluster_of_clones();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.start();
+    libvirt.assert_writes(1);
+    libvirt.devices = (libvirt.devices.replace("<source", "<transient/><backingStore><source"))
+        .replace("</source>", "</source></backingStore>");
+    libvirt.release("shutdown");
+    wait_for_steps(&libvirt);
+    libvirt.start();
+    assert_eq!(bytes_of_disks(&cluster)[0], 1);
+}
+
+#[test]
+fn a_boot_that_libvirt_gives_up_before_qemu_keeps_the_save() {
+    let cluster = cluster_of_clones();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS);
+    libvirt.start();
+    libvirt.assert_writes(1);
+    let saved = libvirt.save();
+    wait_for_steps(&libvirt);
+    libvirt.release_with(&libvirt.calls(&libvirt.xml(""), &["prepare"]).unwrap(), "failed");
+    libvirt.launch(Some("restore"), &saved).unwrap();
+    assert_eq!(bytes_of_disks(&cluster), [1, 1]);
+}
+
+#[test]
+fn a_revert_keeps_the_disk_despite_a_rollout_and_even_if_its_snapshot_has_no_stamp() {
+    let cluster = cluster_of_clones();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let stamp = libvirt.start();
+    libvirt.assert_writes(1);
+    for snapshot in [&*stamp, ""] {
+        libvirt.put(&format!("var/lib/libvirt/qemu/snapshot/{VM}/before.xml"), &libvirt.xml(snapshot));
+        libvirt.release("from-snapshot");
+        wait_for_steps(&libvirt);
+        cluster.ok(&format!("disk reset {} --to v101", DISKS[0]));
+        libvirt.launch(None, snapshot).unwrap();
+        assert_eq!(bytes_of_disks(&cluster)[0], 1);
+    }
+}
+
+#[test]
+fn a_vm_that_gets_auto_reset_while_it_runs_is_not_left_to_restart_at_its_poweroff() {
+    let cluster = cluster_of_clones();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[1..]);
+    libvirt.put("actions", "<on_poweroff>restart</on_poweroff>");
+    // The watcher removes this stamp once it has been through the XML.
+    libvirt.put("etc/libvirt/qemu/vm.xml", "urn:blockpool:libvirt:1");
+    libvirt.start();
+    wait_until("the watcher has looked", || !libvirt.folder.join("etc/libvirt/qemu/vm.xml").exists());
+    let actions = || fs::read_to_string(libvirt.folder.join("actions")).unwrap();
+    assert!(actions().contains("restart"));
+    cluster.ok(&format!("disk auto-reset {} on", DISKS[1]));
+    wait_until("the action is set back", || actions().contains("destroy"));
 }

@@ -554,3 +554,27 @@ fn a_save_that_is_ahead_of_its_stamp_can_be_confirmed() {
     libvirt.metadata();
     save_and_restore(&libvirt, &stamp);
 }
+
+#[test]
+fn a_backup_job_leaves_the_stamp_and_any_other_job_does_not() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let stamp = libvirt.start();
+    let end_job = |operation: u8| {
+        let mut events = fs::File::options().append(true).open(libvirt.folder.join("events")).unwrap();
+        events
+            .write_all(format!("event 'job-completed' for domain 'vm':\n\toperation: {operation}\n").as_bytes())
+            .unwrap();
+    };
+    end_job(9);
+    // The watcher asks for the state at this event, and so has dealt with the job by then.
+    libvirt.put("state", "paused (user)");
+    libvirt.put("virsh.next", &VIRSH.replace("domstate)", "domstate) touch seen;"));
+    fs::set_permissions(libvirt.folder.join("virsh.next"), fs::Permissions::from_mode(0o755)).unwrap();
+    fs::rename(libvirt.folder.join("virsh.next"), libvirt.folder.join("virsh")).unwrap();
+    libvirt.tell("lifecycle", "Suspended Paused");
+    wait_until("the watcher has seen the pause", || libvirt.folder.join("seen").exists());
+    assert_eq!(libvirt.metadata_now(), stamp);
+    end_job(6);
+    wait_until("the stamp has changed", || libvirt.metadata_now() != stamp);
+}

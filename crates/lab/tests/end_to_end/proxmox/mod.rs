@@ -300,3 +300,20 @@ fn a_template_has_linked_clones_and_outlives_them() {
     assert_same("the next template", &node.copy(&patched, None), &[&[2; 512], &content[512..]].concat());
     assert_eq!(node.text(json!(["vdisk_alloc", "pool", 101, "raw", null, 4])), "pool:vm-101-disk-1");
 }
+
+#[test]
+fn a_volume_is_kept_while_its_vm_is_hibernated_and_no_longer() {
+    let cluster = cluster();
+    let [node, ..] = &Pve::nodes(&cluster);
+    let volume = node.import(100, &[1; 4096]);
+    let run_and_stop = |settings| {
+        let vm = node.start(100, &volume, None);
+        node.configure(100, &volume, settings);
+        node.stop(vm, &volume);
+        wait_until("the volume is detached", || attachments(&cluster).is_empty());
+    };
+    run_and_stop("vmstate: pool:vm-100-state-suspend");
+    assert!(cluster.fails(&format!("disk delete {DISK}")).contains("a saved VM may need"));
+    run_and_stop("");
+    cluster.ok(&format!("disk delete {DISK}"));
+}
