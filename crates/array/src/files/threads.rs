@@ -22,6 +22,8 @@ const SMALL_HOST_BYTES: u64 = 2 << 30;
 const MOST_SCALE: usize = 16;
 /// The part of a thread's stack that is touched, and what the libraries keep for it.
 const THREAD_BYTES: usize = 32 << 10;
+/// The cache gives up at most this part of a host's memory for them, which from 1.5 GiB on pays for all.
+const MOST_MEMORY_SHARE: u64 = 64;
 
 /// The limit for a runtime's blocking threads, with room for those that do other work on the array.
 pub const MOST_FILE_THREADS: usize = (MOST_SCALE + 2) * THREADS_OF_SMALL_HOST;
@@ -42,7 +44,7 @@ pub enum Direction {
 pub struct Threads {
     volumes: Mutex<HashMap<(VolumeId, Direction), Weak<Allowance>>>,
     tiers: [Arc<Semaphore>; TIERS.len()],
-    scale: usize,
+    set_aside_bytes: usize,
 }
 
 struct Allowance {
@@ -68,12 +70,17 @@ impl Threads {
     /// Without a limit on memory, as in a command, there are as many as on the largest host.
     pub fn new(memory_bytes: Option<u64>) -> Threads {
         let scale = memory_bytes.map_or(MOST_SCALE, |bytes| ((bytes / SMALL_HOST_BYTES) as usize).clamp(1, MOST_SCALE));
-        Threads { volumes: Mutex::default(), tiers: TIERS.map(|(_, all)| Arc::new(Semaphore::new(scale * all))), scale }
+        let affordable = memory_bytes.map_or(usize::MAX, |bytes| (bytes / MOST_MEMORY_SHARE) as usize);
+        Threads {
+            volumes: Mutex::default(),
+            tiers: TIERS.map(|(_, all)| Arc::new(Semaphore::new(scale * all))),
+            set_aside_bytes: affordable.min(scale * THREADS_OF_SMALL_HOST * THREAD_BYTES),
+        }
     }
 
-    /// What they may take beyond a small host's, which count as part of the program.
+    /// What they get of the host's memory. What a tiny host's take beyond that counts as part of the program.
     pub fn memory_bytes(&self) -> usize {
-        (self.scale - 1) * THREADS_OF_SMALL_HOST * THREAD_BYTES
+        self.set_aside_bytes
     }
 
     pub async fn wait_for_turn(&self, volume: VolumeId, direction: Direction) -> Turn {
@@ -143,10 +150,14 @@ mod tests {
 
     #[test]
     fn however_many_volumes_hang_their_threads_keep_to_the_memory_that_is_set_aside() {
-        for memory_bytes in [16 << 20, 8 << 30, 1 << 40] {
+        for memory_bytes in [16 << 20, 512 << 20, 2 << 30, 8 << 30, 1 << 40] {
             let threads = Threads::new(Some(memory_bytes));
             let hung = Vec::from_iter((0..2100).flat_map(|volume| take_all(&threads, volume, Read)));
-            assert_eq!((hung.len() - THREADS_OF_SMALL_HOST) * THREAD_BYTES, threads.memory_bytes());
+            if memory_bytes < SMALL_HOST_BYTES {
+                assert_eq!((hung.len(), threads.memory_bytes() as u64), (THREADS_OF_SMALL_HOST, memory_bytes / 64));
+            } else {
+                assert_eq!(hung.len() * THREAD_BYTES, threads.memory_bytes());
+            }
             assert!(hung.len() < MOST_FILE_THREADS && threads.memory_bytes() as u64 <= memory_bytes / 64);
         }
     }
