@@ -286,6 +286,8 @@ pub enum ImageCommand {
         ignore_overlays: bool,
     },
     /// Forget an image and keep its volume; refused while it has clones, overlays or clients
+    ///
+    /// The volume is read through and checked first.
     Release {
         /// The image's name
         name: String,

@@ -4,7 +4,7 @@ use super::adopt::Companions;
 use super::disk_names::Heir;
 use super::folders::{compare_home, open_closed};
 use super::limits::{check_name, check_size};
-use super::unpack::{can_unpack, ensure_no_cut_vhd, unpack};
+use super::unpack::{AS_IS, can_unpack, ensure_no_cut_vhd, unpack};
 use super::upgrade::ensure_old_daemons_have_ended;
 use super::volumes::{Stamp, open_afresh};
 use super::{Content, Indexing, NameReuse, Operator, image_names};
@@ -52,7 +52,7 @@ impl Operator {
         self.ensure_is_whole(&file).await?;
         let source = self.drained_disk_in(&file, size_bytes).await?;
         if !is_packed && content == Content::RawOnly && source.is_none() {
-            ensure_no_cut_vhd(path).with_context(|| format!("can't import {shown}"))?;
+            ensure_no_cut_vhd(path, AS_IS).with_context(|| format!("can't import {shown}"))?;
         }
         let command = import_command(path, content)?;
         let (claims, claim) = (self.claims(), Claim::to_make(command));
@@ -67,7 +67,8 @@ impl Operator {
                     tokio::task::spawn_blocking(move || unpack(raw, &path, known_bytes, content, bars)).await?;
                 raw = unpacked.with_context(|| format!("can't import {shown}"))?;
                 raw_bytes = raw.metadata()?.len();
-                self.check_raw(&raw, &format!("the content of {shown}"), raw_bytes, content).await?;
+                let checked = self.check_raw(&raw, &format!("the content of {shown}"), raw_bytes, content).await;
+                checked.context("this is refused after unpacking, which you must do yourself before any --as-is")?;
             }
             let volume = claims.make_unfilled(&claimed, raw_bytes).await?;
             let digest = self.copy_in_and_index(&raw, &volume).await?;

@@ -73,4 +73,9 @@ scripts! {
     repeated_restore_leaves_stale_file, [], Fixed;
     new_address_frees_running_disks, [], Fixed;
     power_cut_steps_wait_for_other_vms, [], Fixed;
+    cut_vhdx_is_imported, [], Fixed;
+    advised_import_keeps_compression, [], Fixed;
+    arriving_file_is_adopted_in_place, [], Fixed;
+    restore_steps_leave_disk_readable, [Root], Fixed;
+    changed_image_is_released, [], Fixed;
 }

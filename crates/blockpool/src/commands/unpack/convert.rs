@@ -29,10 +29,10 @@ struct Extent {
 }
 
 /// Unless the format `is_declared` by the file's name, the file may be a raw disk whose guest wrote the header.
-pub fn to_raw(format: &str, is_declared: bool, source: &File, raw: &File, bars: Bars) -> Result<()> {
+pub fn to_raw(format: &str, is_declared: bool, as_is: &str, source: &File, raw: &File, bars: Bars) -> Result<()> {
     let needs_others = format!(
         "this {format} file depends on another file, and blockpool follows no name in a header; if clients are to see \
-         these very bytes, add --as-is; else get the whole disk in one file from whoever made it"
+         these very bytes, {as_is}; else get the whole disk in one file from whoever made it"
     );
     let layout = Layout::of(format, source)?;
     ensure!(layout.opens_alone()?, "{needs_others}");
@@ -46,7 +46,8 @@ pub fn to_raw(format: &str, is_declared: bool, source: &File, raw: &File, bars: 
     let info: Value = qemu_img(&["info", "--output=json", image], &[0], serde_json::from_reader)??;
     ensure!(info.get("backing-filename").is_none(), "{needs_others}");
     ensure!(info["encrypted"] != true, "this {format} file is encrypted");
-    check_size(info["virtual-size"].as_u64().context("qemu-img gave no size")?)?;
+    let disk_bytes = info["virtual-size"].as_u64().context("qemu-img gave no size")?;
+    check_size(disk_bytes)?;
 
     // qemu-img would read what is missing at the end as zeros.
     let check = qemu_img(&["check", "--output=json", image], NO_DAMAGE_FOUND, serde_json::from_reader);
@@ -54,13 +55,15 @@ pub fn to_raw(format: &str, is_declared: bool, source: &File, raw: &File, bars: 
     let extents: Vec<Extent> = qemu_img(&["map", "--output=json", image], &[0], serde_json::from_reader)??;
     let ends = extents.iter().filter(|it| it.data).filter_map(|it| Some(it.offset?.saturating_add(it.length)));
     let data_end = ends.max().unwrap_or(0);
-    let is_cut = data_end > source.metadata()?.len() || layout.ends_inside_compressed_cluster()?;
+    let is_cut = data_end > source.metadata()?.len()
+        || layout.ends_inside_compressed_cluster()?
+        || layout.ends_inside_vhdx_block(disk_bytes)?;
     ensure!(!is_cut, "this {format} file is cut short");
     let used_end = data_end.max(check["image-end-offset"].as_u64().unwrap_or(0));
     ensure!(
         is_declared || !layout.has_data_beyond(used_end)?,
-        "it begins like a {format} file, but has data beyond that file's end, as a raw disk may; if it is one, add \
-         --as-is; if you know that it is none, import it from a file whose name ends in .{}",
+        "it begins like a {format} file, but has data beyond that file's end, as a raw disk may; if it is one, \
+         {as_is}; if you know that it is none, import it from a file whose name ends in .{}",
         suffix_of(format)
     );
 

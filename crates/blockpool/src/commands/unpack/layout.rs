@@ -17,6 +17,15 @@ pub struct Layout<'a> {
     length: u64,
 }
 
+struct Vhdx {
+    /// Of its log and its regions.
+    end_of_tables: u64,
+    /// Each entry of the block table that has a place, with its row.
+    entries: Vec<(u64, u64)>,
+    block_bytes: u64,
+    sector_bytes: u64,
+}
+
 impl<'a> Layout<'a> {
     pub fn of(format: &'a str, file: &'a File) -> io::Result<Layout<'a>> {
         Ok(Layout { format, file, length: file.metadata()?.len() })
@@ -114,15 +123,40 @@ impl<'a> Layout<'a> {
         Ok(self.last_filled(end.max(used_end))?.is_some())
     }
 
-    /// Of its log, its regions and its blocks, whose places qemu-img doesn't give. GUIDs are told by their first part.
+    /// qemu-img's own check misses a cut in the last blocks of some disks.
+    pub fn ends_inside_vhdx_block(&self, disk_bytes: u64) -> Result<bool> {
+        const STATE_MASK: u64 = 7;
+        const PRESENT: u64 = 6;
+        const SECTORS_PER_BITMAP: u64 = 1 << 23;
+        if self.format != "vhdx" {
+            return Ok(false);
+        }
+        let Vhdx { entries, block_bytes, sector_bytes, .. } = self.vhdx()?;
+        // After so many blocks' rows comes their bitmap's.
+        let run = SECTORS_PER_BITMAP * sector_bytes / block_bytes.max(1);
+        let mut blocks = entries.iter().filter(|(row, entry)| row % (run + 1) != run && entry & STATE_MASK == PRESENT);
+        Ok(blocks.any(|(row, entry)| {
+            let rest_of_disk = disk_bytes.saturating_sub((row - row / (run + 1)) * block_bytes);
+            (entry / MIB * MIB).saturating_add(block_bytes.min(rest_of_disk)) > self.length
+        }))
+    }
+
     fn end_of_vhdx(&self) -> Result<u64> {
+        let Vhdx { end_of_tables, entries, block_bytes, .. } = self.vhdx()?;
+        let ends = entries.iter().map(|(_, entry)| (entry / MIB * MIB).saturating_add(block_bytes));
+        Ok(ends.fold(end_of_tables, u64::max))
+    }
+
+    /// qemu-img gives no places in a VHDX. GUIDs are told by their first part.
+    fn vhdx(&self) -> Result<Vhdx> {
+        const SECTOR_SIZE: u64 = 0x8141_bf1d;
         const HEADERS: [u64; 2] = [64 << 10, 128 << 10];
         const REGIONS: u64 = 192 << 10;
         const BLOCK_TABLE: u64 = 0x2dc2_7766;
         const METADATA: u64 = 0x8b7c_a206;
         const PARAMETERS: u64 = 0xcaa1_6737;
         let rows = |first: u64, count: u64| (0..count).map(move |row| first + 32 * row);
-        let (mut end, mut last_block, mut block_bytes) = (MIB, 0, 0);
+        let (mut end, mut entries, mut block_bytes, mut sector_bytes) = (MIB, Vec::new(), 0, SECTOR);
         for header in HEADERS {
             end = end.max(self.little(header + 72, 8)?.saturating_add(self.little(header + 68, 4)?));
         }
@@ -131,19 +165,22 @@ impl<'a> Layout<'a> {
             end = end.max(start + length);
             if self.little(region, 4)? == BLOCK_TABLE {
                 for part in (0..length).step_by(MIB as usize) {
-                    let entries = self.bytes(start + part, MIB)?;
-                    let places = entries.as_chunks().0.iter().map(|entry| u64::from_le_bytes(*entry) / MIB * MIB);
-                    last_block = places.fold(last_block, u64::max);
+                    let table = self.bytes(start + part, MIB)?;
+                    let found = (part / 8..).zip(table.as_chunks().0.iter().copied().map(u64::from_le_bytes));
+                    entries.extend(found.filter(|(_, entry)| *entry >= MIB));
                 }
             } else if self.little(region, 4)? == METADATA {
                 for item in rows(start + 32, self.little(start + 10, 2)?) {
-                    if self.little(item, 4)? == PARAMETERS {
-                        block_bytes = self.little(start + self.little(item + 16, 4)?, 4)?;
+                    let value = || self.little(start + self.little(item + 16, 4)?, 4);
+                    match self.little(item, 4)? {
+                        PARAMETERS => block_bytes = value()?,
+                        SECTOR_SIZE => sector_bytes = value()?,
+                        _ => {}
                     }
                 }
             }
         }
-        Ok(if last_block == 0 { end } else { end.max(last_block.saturating_add(block_bytes)) })
+        Ok(Vhdx { end_of_tables: end, entries, block_bytes, sector_bytes })
     }
 
     /// In a compressed VMDK each grain and each later table follows a marker that gives its length.

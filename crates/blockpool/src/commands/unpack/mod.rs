@@ -20,6 +20,10 @@ const CHUNK_BYTES: u64 = 64 << 10;
 /// The most that `zstd --long` takes.
 const ZSTD_WINDOW_BITS: u32 = 31;
 
+/// What a refusal advises for a raw disk that looks like something else. The option unpacks nothing.
+pub(super) const AS_IS: &str = "add --as-is";
+const DECOMPRESSED_AS_IS: &str = "decompress it yourself, and import that with --as-is";
+
 pub(super) fn can_unpack(file: &File) -> io::Result<bool> {
     Ok(match Format::of(&head_of(file)?) {
         Format::Compressed(_) => true,
@@ -57,11 +61,12 @@ pub(super) fn unpack(source: File, path: &Path, size_bytes: Option<u64>, content
     }?;
     bar.finish_and_clear();
     let suffix = inner_suffix(path);
+    let as_is = if !is_vhd && matches!(Format::of(&head), Format::Compressed(_)) { DECOMPRESSED_AS_IS } else { AS_IS };
     let ensure_not_called_raw = |format: &str| {
         ensure!(
             suffix != "raw",
             "its name says raw, but it looks like a {format} file, as a guest can make its disk do; if it is a raw \
-             disk, add --as-is; else give it a name that ends in .{}",
+             disk, {as_is}; else give it a name that ends in .{}",
             convert::suffix_of(format)
         );
         Ok(())
@@ -77,17 +82,17 @@ pub(super) fn unpack(source: File, path: &Path, size_bytes: Option<u64>, content
         Format::Container(format) if convert::FORMATS.contains(&format) => {
             ensure_not_called_raw(format)?;
             let raw = temporary_file()?;
-            convert::to_raw(format, suffix == convert::suffix_of(format), &copy, &raw, bars).map(|()| raw)
+            convert::to_raw(format, suffix == convert::suffix_of(format), as_is, &copy, &raw, bars).map(|()| raw)
         }
-        _ => ensure_no_cut_vhd(path).map(|()| copy),
+        _ => ensure_no_cut_vhd(path, as_is).map(|()| copy),
     }
 }
 
 /// For a file that looks raw. Only its last sector tells a fixed VHD from a raw disk.
-pub(super) fn ensure_no_cut_vhd(path: &Path) -> Result<()> {
+pub(super) fn ensure_no_cut_vhd(path: &Path, as_is: &str) -> Result<()> {
     ensure!(
         inner_suffix(path) != "vhd",
-        "its name says VHD, but it lacks a VHD's end, so it is cut short; get it again, or if it is a raw disk, add --as-is"
+        "its name says VHD, but it lacks a VHD's end, so it is cut short; get it again, or if it is a raw disk, {as_is}"
     );
     Ok(())
 }
