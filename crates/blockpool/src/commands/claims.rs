@@ -18,6 +18,19 @@ use std::path::Path;
 pub(super) struct Claims<'a> {
     pub etcd: &'a Etcd,
     pub array: &'a Array,
+    pub name_reuse: super::NameReuse,
+}
+
+const REUSE_NAME: &str = " --reuse-name";
+
+/// Whether one repeats the other. A run that was refused for its name is repeated with `--reuse-name`.
+pub(super) fn is_same_command(one: &str, other: &str) -> bool {
+    one.trim_end_matches(REUSE_NAME) == other.trim_end_matches(REUSE_NAME)
+}
+
+/// As it is typed into a shell, in any folder.
+pub(super) fn path_in_command(path: &Path) -> Result<String> {
+    Ok(shlex::try_quote(&std::path::absolute(path)?.to_string_lossy())?.into())
 }
 
 /// An image or a disk has the name that a command was to make. This is a failure even if an earlier run of the command
@@ -67,7 +80,7 @@ impl Claims<'_> {
         // Without the array the claim could not be cleared again.
         self.array.probe().await?;
         loop {
-            match self.etcd.claim(name, claim).await? {
+            match self.etcd.claim(name, &self.with_options(claim)).await? {
                 Some(claimed) => return self.reserve(claimed).await,
                 None => self.make_way(name, claim).await?,
             }
@@ -77,7 +90,7 @@ impl Claims<'_> {
     /// Like [`Claims::take`], for a disk whose origin is this image. The image can't be removed from then on.
     pub async fn take_for_clone(&self, name: &str, claim: &Claim, image: &Image) -> Result<Claimed> {
         loop {
-            if let Some(claimed) = self.etcd.claim_clone(name, claim, image).await? {
+            if let Some(claimed) = self.etcd.claim_clone(name, &self.with_options(claim), image).await? {
                 return self.reserve(claimed).await;
             }
             self.make_way(name, claim).await?;
@@ -88,6 +101,12 @@ impl Claims<'_> {
                 image.volume
             );
         }
+    }
+
+    fn with_options(&self, claim: &Claim) -> Claim {
+        let mut claim = claim.clone();
+        claim.command.extend((self.name_reuse == super::NameReuse::Allow).then_some(REUSE_NAME));
+        claim
     }
 
     /// Begins the claim's identity on the array. Whoever takes the claim later ends that for good, so nothing depends on
@@ -107,7 +126,9 @@ impl Claims<'_> {
             match &found.named {
                 Named::Image(_) => bail!(AlreadyExists { kind: "an image", name: name.into() }),
                 Named::Disk(_) => bail!(AlreadyExists { kind: "a disk", name: name.into() }),
-                Named::Claimed(left) if left.command != claim.command => return Err(busy(name, left)),
+                Named::Claimed(left) if !is_same_command(&left.command, &claim.command) => {
+                    return Err(busy(name, left));
+                }
                 Named::Claimed(left) => self.settle(&found, left).await?,
             };
         }
@@ -293,6 +314,7 @@ impl Claims<'_> {
             self.remove_hints(claim.volume).await?;
         }
         self.remove_folder(claimed.disk_id()).await?;
+        self.tell_of_given_up(claimed).await;
         if claim.fate == Fate::Deleted {
             return Ok(self.array.delete(name, claim.volume).await.map(|()| None)?);
         }
@@ -300,6 +322,18 @@ impl Claims<'_> {
             self.array.delete(&draft.to_string(), draft.id).await?;
         }
         Ok(self.array.release(name, claim.volume).await?)
+    }
+
+    /// It may have the last copy of some writes, so only the operator deletes it.
+    async fn tell_of_given_up(&self, claimed: &Claimed) {
+        let folder = Folder::GivenUp(claimed.disk_id());
+        if claimed.claim.stage == Stage::RemovingDisk && self.array.folder(FolderOp::ListFiles { folder }).await.is_ok()
+        {
+            notice(&format!(
+                "data of {} that a reopen has given up stays on the array until you delete _blockpool-disks/{}.given-up",
+                claimed.name, claimed.claim.volume
+            ));
+        }
     }
 
     /// NFS keeps a folder while this machine has one of its files open. Once its head is gone it is no disk (D11).

@@ -1,6 +1,7 @@
 //! Making images: claim the name, fill or adopt the volume, index it, flush the manifest, and only then publish.
 
 use super::adopt::Companions;
+use super::claims::path_in_command;
 use super::disk_names::Heir;
 use super::folders::{compare_home, open_closed};
 use super::limits::{check_name, check_size};
@@ -179,8 +180,8 @@ impl Operator {
 
 /// As a claim records it.
 pub(super) fn import_command(path: &Path, content: Content) -> Result<String> {
-    let path = if path == STANDARD_INPUT { path.into() } else { std::path::absolute(path)? };
-    Ok(format!("image import NAME {}{}", path.display(), content.option()))
+    let path = if path == STANDARD_INPUT { path.display().to_string() } else { path_in_command(path)? };
+    Ok(format!("image import NAME {path}{}", content.option()))
 }
 
 /// Tells whether a path leads to this file's content, also through another mount or device.

@@ -78,4 +78,6 @@ scripts! {
     arriving_file_is_adopted_in_place, [], Fixed;
     restore_steps_leave_disk_readable, [Root], Fixed;
     changed_image_is_released, [], Fixed;
+    torn_batch_outlives_delete, [], Fixed;
+    advised_repeat_lacks_its_options, [], Fixed;
 }

@@ -130,7 +130,7 @@ impl FromFolder {
         let paths =
             [("--from", Some(&self.folder)), ("--volume", self.volume.as_ref()), ("--image", self.image.as_ref())];
         for (option, path) in paths.into_iter().filter_map(|(option, path)| Some((option, path?))) {
-            options += &format!(" {option} {}", std::path::absolute(path)?.display());
+            options += &format!(" {option} {}", crate::commands::claims::path_in_command(path)?);
         }
         options.extend(self.identity.map(|id| format!(" --identity {id}")));
         options.extend(self.trusts_files.then_some(" --trust-files"));

@@ -7,6 +7,7 @@ use super::backup::FromFolder;
 use super::disk::{Source, StoredDisk, Tolerance};
 use super::moment::{Moment, Overtaken};
 use super::own_array::is_same_folder;
+use crate::commands::claims::is_same_command;
 use crate::commands::claims::{AlreadyExists, Contested};
 use crate::commands::disk_names::Heir;
 use crate::commands::folders::{CheckedImage, NewFolder, Storage};
@@ -220,7 +221,7 @@ async fn await_import(operator: &Operator, name: &str, file: &Path) -> Result<bo
     let (command, mut claimed_at, mut has_said) = (import_command(file, Content::AsItIs)?, Instant::now(), false);
     loop {
         match operator.etcd.name(name).await?.map(|found| found.named) {
-            Some(Named::Claimed(claim)) if claim.command == command => claimed_at = Instant::now(),
+            Some(Named::Claimed(claim)) if is_same_command(&claim.command, &command) => claimed_at = Instant::now(),
             Some(named) => return Ok(matches!(named, Named::Image(_))),
             None => ensure!(claimed_at.elapsed() < HANDED_OVER_WITHIN, "the other restore of {name} has failed"),
         }
