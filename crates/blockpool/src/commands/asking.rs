@@ -17,13 +17,13 @@ use std::time::{Duration, Instant};
 use tokio::time::{sleep, timeout};
 
 /// A host that takes this long to answer is asked what it waits for.
-const LOOK_EVERY: Duration = Duration::from_millis(500);
+pub(super) const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Doubles up to [`LOOK_EVERY`], since all of a site's VMs may be waiting.
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 /// A failover is over well within this, and needs no explanation.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(10);
 /// Outlasts the restart of a daemon.
-const UNREACHABLE_FOR_GOOD: Duration = Duration::from_secs(30);
+pub(super) const UNREACHABLE_FOR_GOOD: Duration = Duration::from_secs(30);
 /// A VM's manager must get an answer. This outlasts a restart of a daemon, an election in etcd and a takeover in a row.
 const ATTACHED_WITHIN: Duration = Duration::from_secs(60);
 /// This machine's mount may hang, and a host may start meanwhile.
@@ -60,6 +60,7 @@ struct Errand<'a> {
     operator: &'a Operator,
     disk: &'a DiskRecord,
     command: Command,
+    only_host: Option<&'a LiveHost>,
     began: Instant,
     /// The trouble that hosts answer with, and the one that their status shows while they work.
     answered: Spell,
@@ -82,8 +83,17 @@ impl Operator {
     ) -> Result<Verdict> {
         let (answered, watched, silent_since) = Default::default();
         let alters = matches!(command, Command::Alter { .. });
-        let errand = Errand { operator: self, disk, command, began: Instant::now(), answered, watched, silent_since };
-        match Box::pin(errand.run(host)).await {
+        let errand = Errand {
+            operator: self,
+            disk,
+            command,
+            only_host: host,
+            began: Instant::now(),
+            answered,
+            watched,
+            silent_since,
+        };
+        match Box::pin(errand.run()).await {
             Err(error) if alters => bail!("{error:#}; the change is given up, but a last try may yet take effect"),
             verdict => verdict,
         }
@@ -110,10 +120,10 @@ impl Operator {
 }
 
 impl Errand<'_> {
-    async fn run(mut self, only_host: Option<&LiveHost>) -> Result<Verdict> {
+    async fn run(mut self) -> Result<Verdict> {
         let (mut hint, mut pause, mut turn) = (None, FIRST_RETRY, 0);
         loop {
-            let host = match only_host {
+            let host = match self.only_host {
                 Some(host) => Ok(host.clone()),
                 None => self.host_to_ask(hint.take(), turn).await?,
             };
@@ -227,7 +237,8 @@ impl Errand<'_> {
         let contacts = &self.operator.contacts;
         loop {
             sleep(LOOK_EVERY).await;
-            if !contacts.members().await?.contains_key(&host.member.id) {
+            // Hanging up cancels the command, which gains nothing unless another host can take it on.
+            if self.only_host.is_none() && !contacts.members().await?.contains_key(&host.member.id) {
                 return Ok("it is no longer a member".into());
             }
             let status = match contacts.status(host.address).await {

@@ -205,6 +205,10 @@ pub(super) fn is_free_here(address: SocketAddr) -> bool {
 }
 
 impl RollCall {
+    pub fn has_any_answer(&self) -> bool {
+        self.0.iter().any(|called| called.status.is_ok())
+    }
+
     pub fn has_answered(&self, host: Incarnation) -> bool {
         self.0.iter().any(|called| called.status.as_ref().is_ok_and(|status| status.id == host))
     }
