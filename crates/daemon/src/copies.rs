@@ -1,15 +1,16 @@
 //! Keeps a host from taking a copy of the array for the array (R19).
 
 use blockpool_array::notices::Notices;
-use blockpool_array::{Array, Sighting};
-use blockpool_block::VisitId;
+use blockpool_array::{Array, Others, Sighting};
+use blockpool_block::{Incarnation, Sight, VisitId};
 use blockpool_cluster::etcd::{Etcd, LiveHost, Roster};
 use blockpool_cluster::links::HostClient;
 use blockpool_cluster::tls::Credentials;
 use blockpool_config::Managed;
 use futures::stream::{FuturesUnordered, StreamExt};
 use rand::seq::SliceRandom;
-use std::sync::{Arc, OnceLock};
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -32,11 +33,21 @@ pub struct Asker {
     etcd: Etcd,
     credentials: Credentials,
     roster: Arc<OnceLock<watch::Receiver<Arc<Roster>>>>,
+    /// The hosts that ran at the last [`Sighting::Agreed`].
+    agreed_with: Arc<Mutex<HashSet<Incarnation>>>,
+    runtime: Handle,
 }
 
 impl Asker {
     pub fn new(name: &str, etcd: &Etcd, credentials: &Credentials) -> Asker {
-        Asker { name: name.into(), etcd: etcd.clone(), credentials: credentials.clone(), roster: Arc::default() }
+        Asker {
+            name: name.into(),
+            etcd: etcd.clone(),
+            credentials: credentials.clone(),
+            roster: Arc::default(),
+            agreed_with: Arc::default(),
+            runtime: Handle::current(),
+        }
     }
 
     /// From now on it needs no etcd.
@@ -46,12 +57,7 @@ impl Asker {
 
     /// From now on a directory that is new to this host is used only if the running hosts have the same one.
     pub fn compare_new_mounts(&self, array: &Array) {
-        let (asker, runtime) = (self.clone(), Handle::current());
-        array.compare_new_mounts(move |visit| {
-            let (asker, (sender, answer)) = (asker.clone(), std::sync::mpsc::channel());
-            runtime.spawn(async move { sender.send(asker.ask(visit).await) });
-            answer.recv_timeout(2 * ANSWER_WITHIN).unwrap_or(Sighting::Silence)
-        });
+        array.compare_new_mounts(self.clone());
     }
 
     async fn ask(&self, visit: VisitId) -> Sighting {
@@ -65,6 +71,8 @@ impl Asker {
         };
         others.retain(|other| other.name != self.name);
         others.shuffle(&mut rand::rng());
+        others.sort_by_cached_key(|other| !self.is_newcomer(other));
+        let running = others.iter().map(|other| other.member.id).collect();
         let ask = |other: LiveHost| {
             let call = async move {
                 HostClient::connect(other.address, &self.credentials).await.ok()?.sees_visit(visit).await.ok()
@@ -72,19 +80,45 @@ impl Asker {
             timeout_at(deadline, call)
         };
         let mut answers = FuturesUnordered::from_iter(others.into_iter().take(ASKED_AT_ONCE).map(ask));
-        let mut sighting = Sighting::NobodyKnows;
+        let mut sights = Vec::new();
         while let Some(answer) = answers.next().await {
             match answer.ok().flatten() {
-                Some(Some(false)) => return Sighting::Denied,
+                Some(Sight::Missing) => return Sighting::Denied,
                 // A start leaves a visit, which settles any dispute.
-                Some(Some(true)) if roster.is_none() => return Sighting::Seen,
-                // That host may have been given the same copy, so the others are heard too.
-                Some(Some(true)) => sighting = Sighting::Seen,
-                None if sighting == Sighting::NobodyKnows => sighting = Sighting::Silence,
-                Some(None) | None => {}
+                Some(Sight::Confirmed) if roster.is_none() => return Sighting::Confirmed,
+                sight => sights.push(sight),
             }
         }
-        sighting
+        if sights.contains(&Some(Sight::Confirmed)) {
+            Sighting::Confirmed
+        } else if sights.contains(&None) {
+            Sighting::Silence
+        } else if sights.contains(&Some(Sight::Seen)) {
+            *self.agreed_with() = running;
+            Sighting::Agreed
+        } else {
+            Sighting::NobodyKnows
+        }
+    }
+
+    fn agreed_with(&self) -> MutexGuard<'_, HashSet<Incarnation>> {
+        self.agreed_with.lock().expect("not poisoned")
+    }
+
+    fn is_newcomer(&self, host: &LiveHost) -> bool {
+        host.name != self.name && !self.agreed_with().contains(&host.member.id)
+    }
+}
+
+impl Others for Asker {
+    fn look_for(&self, trial: VisitId) -> Sighting {
+        let (asker, (sender, answer)) = (self.clone(), std::sync::mpsc::channel());
+        self.runtime.spawn(async move { sender.send(asker.ask(trial).await) });
+        answer.recv_timeout(2 * ANSWER_WITHIN).unwrap_or(Sighting::Silence)
+    }
+
+    fn has_newcomer(&self) -> bool {
+        self.roster.get().is_some_and(|roster| roster.borrow().hosts.iter().any(|host| self.is_newcomer(host)))
     }
 }
 

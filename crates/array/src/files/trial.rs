@@ -4,14 +4,17 @@
 
 use super::directory::{Attributes, Directory};
 use super::visits::visit_file;
-use blockpool_block::VisitId;
+use blockpool_block::{Sight, VisitId};
 use std::io;
 use std::sync::{Mutex, OnceLock};
 
 /// What the other running hosts say of a file that has just been made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sighting {
-    Seen,
+    /// By a host whose directory is known to be the array.
+    Confirmed,
+    /// All have answered, and those that see it have a new directory too. An absent host may still have the array.
+    Agreed,
     Denied,
     /// There are none, or none of them has an array.
     NobodyKnows,
@@ -19,13 +22,20 @@ pub enum Sighting {
     Silence,
 }
 
-pub(crate) type Others = Box<dyn Fn(VisitId) -> Sighting + Send + Sync>;
+/// The other running hosts.
+pub trait Others: Send + Sync {
+    /// It may block.
+    fn look_for(&self, trial: VisitId) -> Sighting;
+    /// Whether a host runs that had no part in the last [`Sighting::Agreed`].
+    fn has_newcomer(&self) -> bool;
+}
 
-/// The latest verdicts. Later silence takes neither back.
+/// The latest verdicts. Later silence takes none back.
 #[derive(Default)]
 pub(super) struct Trials {
-    others: OnceLock<Others>,
-    shared: Verdict,
+    others: OnceLock<Box<dyn Others>>,
+    confirmed: Verdict,
+    agreed: Verdict,
     copy: Verdict,
 }
 
@@ -33,37 +43,50 @@ pub(super) struct Trials {
 struct Verdict(Mutex<Option<Attributes>>);
 
 impl Trials {
-    pub fn compare_with(&self, others: Others) {
+    pub fn compare_with(&self, others: Box<dyn Others>) {
         _ = self.others.set(others);
     }
 
     /// A command has nobody to ask, and goes by the visits.
     pub fn is_shared(&self, directory: &Directory) -> bool {
-        self.others.get().is_none() || self.shared.is_on(directory)
+        let Some(others) = self.others.get() else { return true };
+        self.confirmed.is_on(directory) || self.agreed.is_on(directory) && !others.has_newcomer()
+    }
+
+    /// What a host that uses this directory says of another's trial.
+    pub fn testify(&self, directory: &Directory, has_trial: bool) -> Sight {
+        match (has_trial, self.confirmed.is_on(directory)) {
+            (true, true) => Sight::Confirmed,
+            (true, false) => Sight::Seen,
+            (false, false) if !self.agreed.is_on(directory) => Sight::Unknown,
+            (false, _) => Sight::Missing,
+        }
     }
 
     pub fn is_copy(&self, directory: &Directory) -> bool {
         self.copy.is_on(directory)
     }
 
-    pub fn settle(&self, directory: &Directory, is_shared: bool) {
-        self.shared.set(directory, is_shared);
-        self.copy.set(directory, !is_shared);
+    pub fn settle(&self, directory: &Directory, sighting: Sighting) {
+        self.confirmed.set(directory, sighting == Sighting::Confirmed);
+        self.agreed.set(directory, sighting == Sighting::Agreed);
+        self.copy.set(directory, sighting == Sighting::Denied);
     }
 
     /// A directory that is closed may pass its device's and inode's numbers on to a copy.
     pub fn forget_proof(&self, directory: &Directory) {
-        self.shared.set(directory, false);
+        self.confirmed.set(directory, false);
+        self.agreed.set(directory, false);
     }
 
     /// Fails if the directory takes no file.
     pub fn hold(&self, directory: &Directory) -> io::Result<Sighting> {
-        let Some(ask_others) = self.others.get() else { return Ok(Sighting::NobodyKnows) };
+        let Some(others) = self.others.get() else { return Ok(Sighting::NobodyKnows) };
         let trial = VisitId(rand::random());
-        let sighting = directory.write_new(&visit_file(trial), &[]).map(|()| ask_others(trial));
+        let sighting = directory.write_new(&visit_file(trial), &[]).map(|()| others.look_for(trial));
         _ = directory.remove(&visit_file(trial));
         match sighting {
-            Ok(answer @ (Sighting::Seen | Sighting::Denied)) => self.settle(directory, answer == Sighting::Seen),
+            Ok(answer @ (Sighting::Confirmed | Sighting::Agreed | Sighting::Denied)) => self.settle(directory, answer),
             // Those that have denied it no longer use their own.
             Ok(Sighting::NobodyKnows) => self.copy.set(directory, false),
             Ok(Sighting::Silence) | Err(_) => {}

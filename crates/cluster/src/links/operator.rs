@@ -6,7 +6,7 @@ use super::hello::{CallFor, greet};
 use super::readers::Reader;
 use super::traffic::{ExportTraffic, Reads};
 use crate::tls::{Credentials, Serial};
-use blockpool_block::{DiskId, DiskRecord, Fingerprint, Image, Incarnation, SessionId, Token, VisitId, Volume};
+use blockpool_block::{DiskId, DiskRecord, Fingerprint, Image, Incarnation, SessionId, Sight, Token, VisitId, Volume};
 use blockpool_disk::{Command, CommandError, Outcome};
 use blockpool_host::DiskBoot;
 use serde::{Deserialize, Serialize};
@@ -129,8 +129,7 @@ pub enum Answer {
     /// With what is wrong, in words.
     Inspected(Result<(), String>),
     Boots(Vec<DiskBoot>),
-    /// None if the host's own mount fails, or has been replaced.
-    SeesVisit(Option<bool>),
+    SeesVisit(Sight),
 }
 
 type Asked = (Question, oneshot::Sender<Answer>);
@@ -225,7 +224,7 @@ impl HostClient {
         Ok(boots)
     }
 
-    pub async fn sees_visit(&self, visit: VisitId) -> io::Result<Option<bool>> {
+    pub async fn sees_visit(&self, visit: VisitId) -> io::Result<Sight> {
         let Answer::SeesVisit(sees) = self.ask(Question::SeesVisit(visit)).await? else { return Err(wrong_answer()) };
         Ok(sees)
     }
