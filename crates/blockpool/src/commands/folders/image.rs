@@ -114,19 +114,20 @@ impl CheckedImage {
     /// One result for each of the page's blocks.
     pub(super) async fn page(&self, page: u64) -> Vec<Result<Block, Error>> {
         let (addresses, expected) = (self.layout.blocks_of(page), self.pieces[page as usize]);
-        let blocks: Vec<Option<Block>> = match self.storage.blocks(&self.volume, addresses.clone()).await {
+        let blocks: Vec<Result<Block, Error>> = match self.storage.blocks(&self.volume, addresses.clone()).await {
             Ok(blocks) if expected == piece_of(&blocks).fingerprint() => return blocks.into_iter().map(Ok).collect(),
-            Ok(blocks) => blocks.into_iter().map(Some).collect(),
+            Ok(blocks) => blocks.into_iter().map(Ok).collect(),
             // One bad sector fails a whole read, and must not take the other blocks with it.
             Err(_) => {
-                let read = async |at| self.storage.block(&self.volume, at).await.ok();
+                let read =
+                    async |at| self.storage.block(&self.volume, at).await.map_err(|it| Error::Array(it.to_string()));
                 stream::iter(addresses.clone()).then(read).collect().await
             }
         };
         let piece = self.node(Node::above(page, 0), expected).await;
-        let check = |(address, block): (u64, Option<Block>)| {
+        let check = |(address, block): (u64, Result<Block, Error>)| {
             let listed = piece.as_ref().map(|piece| index::entry(piece, address));
-            let sound = block.filter(|block| expected == NO_BLOCK || listed == Some(block.fingerprint()));
+            let sound = Some(block?).filter(|block| expected == NO_BLOCK || listed == Some(block.fingerprint()));
             sound.ok_or_else(|| Error::Damaged(format!("the image {}", self.volume).into()))
         };
         addresses.zip(blocks).map(check).collect()

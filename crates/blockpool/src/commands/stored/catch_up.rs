@@ -2,9 +2,10 @@
 //!
 //! The export then moves to the disk's later state, and reads only what its file lacks of that.
 
-use super::BLOCK;
 use super::disk::{Content, StoredDisk};
 use super::moment::{Moment, Overtaken};
+use super::skipped::Skipped;
+use super::{BLOCK, push_joined};
 use crate::commands::folders::{Pieces, Reader, Storage, runs_of};
 use anyhow::{Context, Result, bail};
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, DiskId, Fill};
@@ -41,8 +42,13 @@ pub(super) async fn export(moment: Moment<'_>, disk: &mut StoredDisk, file: &Fil
         // Nothing is deleted or written back before a later checkpoint, so this is damage.
         if old.position() == new.position() || old.checkpoint() == new.checkpoint() && !disk.may_be_passed_over() {
             let mut reader = lacking_blocks(moment, disk, old, lacking.clone(), file).await?;
+            let mut skipped = Skipped::default();
             while let Some(blocks) = reader.next().await {
+                skipped.note(&blocks);
                 put(file, moment.tolerance.apply(blocks)?).context(CANT_WRITE)?;
+            }
+            if skipped.has_failed_reads() {
+                skipped.confirm(disk.reader(moment.source.image_of(disk).await?)).await?;
             }
             return Ok(());
         }
@@ -136,14 +142,6 @@ async fn changed(storage: &Storage, old: &View, new: &View) -> Vec<BlockRange> {
         }
     }
     changed
-}
-
-/// They must come in the order of their starts.
-fn push_joined(ranges: &mut Vec<BlockRange>, range: BlockRange) {
-    match ranges.last_mut() {
-        Some(last) if last.end >= range.start => last.end = last.end.max(range.end),
-        _ => ranges.push(range),
-    }
 }
 
 async fn lacking_blocks<'a>(

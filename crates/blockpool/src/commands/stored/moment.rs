@@ -2,6 +2,7 @@
 
 use super::BLOCK;
 use super::disk::{Content, Source, StoredDisk, Tolerance};
+use super::skipped::Skipped;
 use crate::commands::Bars;
 use crate::commands::folders::CheckedImage;
 use anyhow::{Result, bail};
@@ -69,12 +70,12 @@ impl Moment<'_> {
         verb: &'static str,
         take: impl AsyncFnMut(Vec<(BlockRange, Block)>) -> Result<()>,
     ) -> Result<()> {
-        let read = self.pass_on(disk, image(disk).await, verb, take).await;
+        let read = self.pass_on(disk, &image, verb, take).await;
         let is_proven = read.is_ok() && !disk.has_unchecked_blocks() && !self.tolerance.skips_bad_blocks;
         if (!is_proven || disk.may_be_passed_over())
             && let now = self.open_as_it_is().await?
             && now.position() != disk.position()
-            && !self.is_read_alike(&now, image(&now).await, &read).await
+            && !self.is_read_alike(&now, &image, &read).await
         {
             bail!(Overtaken);
         }
@@ -85,7 +86,7 @@ impl Moment<'_> {
     async fn is_read_alike(
         self,
         disk: &StoredDisk,
-        image: Result<Option<CheckedImage>>,
+        image: &impl AsyncFn(&StoredDisk) -> Result<Option<CheckedImage>>,
         first: &Result<blake3::Hash>,
     ) -> bool {
         let (Ok(first), strict) = (first, Moment { tolerance: Tolerance::default(), ..self }) else { return false };
@@ -96,19 +97,24 @@ impl Moment<'_> {
     async fn pass_on(
         self,
         disk: &StoredDisk,
-        image: Result<Option<CheckedImage>>,
+        image: &impl AsyncFn(&StoredDisk) -> Result<Option<CheckedImage>>,
         verb: &'static str,
         mut take: impl AsyncFnMut(Vec<(BlockRange, Block)>) -> Result<()>,
     ) -> Result<blake3::Hash> {
-        let (mut reader, mut digest) = (disk.reader(image?), blake3::Hasher::new());
+        let (mut reader, mut digest) = (disk.reader(image(disk).await?), blake3::Hasher::new());
+        let mut skipped = Skipped::default();
         let bar = self.bars.bytes(verb, disk.description.size_bytes);
         while let Some(blocks) = reader.next().await {
+            skipped.note(&blocks);
             let blocks = self.tolerance.apply(blocks)?;
             for (range, block) in blocks.iter().filter(|(_, block)| !block.is_zero()) {
                 digest.update(&range.start.to_le_bytes()).update(&block.fingerprint().0);
             }
             blocks.last().inspect(|(range, _)| bar.set_position(range.end * BLOCK));
             take(blocks).await?;
+        }
+        if skipped.has_failed_reads() {
+            skipped.confirm(disk.reader(image(disk).await?)).await?;
         }
         Ok(digest.finalize())
     }
