@@ -4,4 +4,9 @@
 
 **Cause.** The array has the open head, and etcd still has the closed one. `waits_for_reopen` in `commands/reopen.rs` reads the array's head, but wants the disk only if that is older than etcd's. `plan_reopen` could handle the later one.
 
-**Open.** The script of this name shows it.
+**Fix.** A reopen takes a disk for waiting also if the array has a later, open head, none of whose holders runs. That holds for named disks too.
+`status` reads no heads that etcd has, so it names such a disk only once something has tried to use it.
+
+**Test.** The script of this name.
+
+**Cost.** One read of the head for each named disk that is not listed as waiting.
