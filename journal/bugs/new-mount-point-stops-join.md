@@ -4,4 +4,9 @@
 
 **Cause.** `blockpool etcd run` now looks new certificates up on the array, at the path that it read when it started. `registers::read_array` drops the error.
 
-**Open.** The script of this name shows it.
+**Fix.** The service reads the array's path from the configuration anew for each unknown certificate. Its scout, which finds etcd through the array, had the same mistake.
+Restarting the service when the path changes would have been shorter, but an edit on all hosts at once would then stop etcd.
+
+**Test.** The script of this name.
+
+**Cost.** One read of the configuration every 5 s.

@@ -1,10 +1,11 @@
 //! Where a machine looks up a certificate that is new to it.
 
-use crate::Managed;
+use crate::{Config, Managed};
 use blockpool_array::notices::Notices;
 use blockpool_array::{Array, ArrayConfig};
 use blockpool_cluster::etcd::Holding;
 use blockpool_cluster::tls::{Records, Register};
+use std::path::PathBuf;
 
 /// Every certificate is recorded there before its key is first used.
 pub fn on_array(config: ArrayConfig) -> Register {
@@ -12,6 +13,19 @@ pub fn on_array(config: ArrayConfig) -> Register {
         let array = Array::new(&config, None);
         async move { read_array(array).await.unwrap_or_default() }
     })
+}
+
+impl Config {
+    /// For a service that runs on when the array gets another mount point. Each look reads the configuration anew.
+    pub fn register_by_file(path: PathBuf) -> Register {
+        Register::new(move || {
+            let array = Config::load(&path).map(|config| Array::new(&config.array, None));
+            async move {
+                let Ok(array) = array else { return Records::default() };
+                read_array(array).await.unwrap_or_default()
+            }
+        })
+    }
 }
 
 async fn read_array(array: Array) -> Option<Records> {

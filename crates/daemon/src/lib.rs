@@ -98,10 +98,11 @@ fn serve(config: &Config, host: &HostConfig, heap: heap::Heap, mend_index: MendI
 }
 
 /// Runs this host's member of etcd, whenever it is to have one, until SIGTERM.
-pub async fn run_keeper(config: &Config) -> anyhow::Result<()> {
+pub async fn run_keeper(config_file: &std::path::Path) -> anyhow::Result<()> {
+    let config = Config::load(config_file)?;
     let managed = config.etcd.managed.as_ref().context("this site runs an etcd of its own")?;
     let _last_lines = start_logging()?;
-    keeper::run(config, managed).await
+    keeper::run(&config, config_file, managed).await
 }
 
 /// Runs the process that makes a daemon's writes to an array of files, until that daemon has gone and they have returned.

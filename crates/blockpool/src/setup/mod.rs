@@ -33,7 +33,7 @@ pub async fn run(command: Command, config: &Path) -> Result<Option<String>> {
         }
         Command::Join { token, address, host } => join::join(&token.parse()?, address, &host).await.map(Some),
         Command::Invite { valid_for } => invitation::invite(&Config::load(config)?, valid_for).await.map(Some),
-        Command::Etcd(EtcdCommand::Run) => blockpool_daemon::run_keeper(&Config::load(config)?).await.map(|()| None),
+        Command::Etcd(EtcdCommand::Run) => blockpool_daemon::run_keeper(config).await.map(|()| None),
         Command::Etcd(EtcdCommand::Reset { first }) => etcd::reset(&Config::load(config)?, first).await.map(|()| None),
     }
 }

@@ -23,6 +23,7 @@ use place::{Place, is_of_this_machine};
 use plan::Step;
 use scout::Contact;
 use sd_notify::NotifyState;
+use std::path::Path;
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
@@ -64,11 +65,12 @@ struct Keeper<'a> {
     finds: mpsc::Receiver<Census>,
 }
 
-pub async fn run(config: &Config, managed: &Managed) -> Result<()> {
+pub async fn run(config: &Config, config_file: &Path, managed: &Managed) -> Result<()> {
     let _lock = managed.lock_seat()?;
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let credentials = config.credentials()?;
     credentials.gate.revoke(managed.revoked()?);
+    credentials.gate.consult(Config::register_by_file(config_file.into()));
     // A host that has lost the list finds nobody, until its scout does.
     let endpoints = managed.endpoints().unwrap_or_else(|_| vec![Managed::client_url_at(managed.address)]);
     let ((contact, last_contact), (found, finds)) = (watch::channel(Contact::Lost), mpsc::channel(1));
@@ -91,7 +93,7 @@ pub async fn run(config: &Config, managed: &Managed) -> Result<()> {
     tell_systemd(NotifyState::Ready);
     tokio::select! {
         () = keeper.keep() => {}
-        () = scout::run(&config.array, &credentials, last_contact, found) => {}
+        () = scout::run(&config.array, config_file, &credentials, last_contact, found) => {}
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }

@@ -7,9 +7,10 @@ use blockpool_array::{Array, ArrayConfig};
 use blockpool_block::ClusterId;
 use blockpool_cluster::etcd::{Census, Quorum};
 use blockpool_cluster::tls::Credentials;
-use blockpool_config::Managed;
+use blockpool_config::{Config, Managed};
 use futures::future::join_all;
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::Duration;
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
@@ -27,14 +28,16 @@ pub enum Contact {
 
 /// It runs beside the keeper's rounds, which must go on while the array hangs.
 pub async fn run(
-    array: &ArrayConfig,
+    at_start: &ArrayConfig,
+    config_file: &Path,
     credentials: &Credentials,
     contact: watch::Receiver<Contact>,
     finds: mpsc::Sender<Census>,
 ) {
-    let array = Array::new(array, None);
     loop {
         sleep(LOOK_EVERY).await;
+        // The array may have been given another mount point.
+        let array = Array::new(Config::load(config_file).as_ref().map_or(at_start, |now| &now.array), None);
         let last = *contact.borrow();
         let is_astray = match last {
             Contact::Lost => true,
