@@ -4,4 +4,8 @@
 
 **Cause.** `set_up` in `setup/init.rs` reads the marker before it writes anything, and `upgrade::preview::upgrade` connects to etcd first.
 
-**Open.** The script of this name shows it.
+**Fix.** On a machine without certificates, `upgrade --without-etcd` asks no etcd, and a plain `upgrade` names that option. It still refuses while the array lists a daemon.
+
+**Test.** The script of this name.
+
+**Cost.** None.

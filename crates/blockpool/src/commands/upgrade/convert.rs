@@ -5,6 +5,7 @@
 //! interrupted one finds each disk whole in one of the two formats.
 
 use super::old_disk::OldDisk;
+use super::preview;
 use super::survey::{self, BLOCKS_PER_READ, LostEtcd, MEMBERS_END_WITHIN, Surveyed};
 use crate::commands::folders::{Backup, CheckedImage, NewFolder, Reader, Storage, make_folder};
 use crate::commands::manifests::next_name;
@@ -14,6 +15,7 @@ use blockpool_array::manifests::{self, Manifest, Unreadable};
 use blockpool_array::{Array, ArrayConfig, DISKS_FOLDER, MarkerFile, identity_link};
 use blockpool_block::{BLOCK_BYTES, Block, DiskRecord, Folder, FolderOp, FolderReply, Volume};
 use blockpool_cluster::etcd::OldEtcd;
+use blockpool_cluster::tls::CA_FILE;
 use blockpool_config::Config;
 use blockpool_disk::Head;
 use blockpool_store::{Description, Home, Io, Purpose};
@@ -35,12 +37,24 @@ pub async fn upgrade(config: &Config, lost_etcd: LostEtcd, bars: Bars) -> Result
     };
     let marker = MarkerFile::lock(folder)?;
     let (array, old) = (Array::new(&config.array, Some(marker.cluster())), Storage::Backup(Backup::open(folder)?));
-    let mut etcd = old_etcd(config).await?;
+    // `blockpool init --recover` sets a new machine up only once the array has this version's format.
+    let is_set_up = config.tls.dir.join(CA_FILE).try_exists().unwrap_or(true);
+    ensure!(
+        is_set_up || lost_etcd == LostEtcd::TrustArray,
+        "{} has no certificate to ask etcd with; run this on one of the site's hosts, or if only the array is left add \
+         --without-etcd",
+        config.tls.dir.display()
+    );
+    let mut etcd = if is_set_up { old_etcd(config).await? } else { None };
     let disks = match &etcd {
         Some(etcd) if etcd.cluster()?.is_some() => survey::by_etcd(etcd, folder, marker.cluster())?,
         None if has_only_folders(&marker, folder)? => {
             if !marker.is_raised() {
-                return super::preview::upgrade(config, folder, &marker, lost_etcd).await;
+                let next = match is_set_up {
+                    true => preview::ask_etcd(config, folder, &marker, lost_etcd).await?,
+                    false => "Run `blockpool init --recover`.",
+                };
+                return preview::upgrade(config, folder, &marker, next).await;
             }
             notice("The array has this version's format already.");
             return Ok(());

@@ -11,13 +11,19 @@ use blockpool_config::Config;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-pub(super) async fn upgrade(config: &Config, folder: &Path, marker: &MarkerFile, lost_etcd: LostEtcd) -> Result<()> {
+/// Fails unless etcd allows the upgrade. Gives the operator's step after it.
+pub(super) async fn ask_etcd(
+    config: &Config,
+    folder: &Path,
+    marker: &MarkerFile,
+    lost_etcd: LostEtcd,
+) -> Result<&'static str> {
     let (etcd, began) = (Etcd::connect(&config.etcd.urls()?, &config.credentials()?).await?, Instant::now());
     while let Some(host) = etcd.members().await?.first() {
         ensure!(began.elapsed() < MEMBERS_END_WITHIN, "{} still runs; stop blockpool on every host", host.name);
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
-    let next = match etcd.cluster().await {
+    Ok(match etcd.cluster().await {
         Ok(Some(cluster)) if cluster == marker.cluster() => "Start the daemons.",
         Ok(Some(_)) => bail!("{} is another cluster's array; check the mount", folder.display()),
         Ok(None) | Err(EtcdError::Recovering) => {
@@ -29,7 +35,10 @@ pub(super) async fn upgrade(config: &Config, folder: &Path, marker: &MarkerFile,
             "Run `blockpool recover`."
         }
         Err(error) => bail!(error),
-    };
+    })
+}
+
+pub(super) async fn upgrade(config: &Config, folder: &Path, marker: &MarkerFile, next: &str) -> Result<()> {
     // A daemon that is paused or cut off from etcd is no member.
     ensure_daemons_have_stopped(folder, marker.cluster())?;
     marker.raise().context("can't write the array's marker")?;
