@@ -8,10 +8,8 @@ The models that made and tested the fixes read these gaps in the code. None has 
 |---|---|
 | Exports | One that has ended at a rescue could still be followed by an older one, if a taker can't list the folder. So could one of an adopted volume without fingerprints whose guest has just rewritten a block with the same bytes |
 | Copies of the array | `recover` knows an old one only on a host that `init` or `join` has set up |
-| Recovery | Silent daemons are forgotten if `recover` is killed just after it has replaced the marker, and etcd is then emptied again. `recover --abandon-hosts` takes a pair that is only cut off for gone |
 | Power cuts | An owner that dies between a checkpoint and telling its peer may leave writes unlogged for over 10 s |
 | Revocation | NBD clients, and commands on a site with its own etcd, don't check a server against the revocations |
-| Restores | `--skip-bad-blocks` during a short failure of the array turns sound blocks into zeros |
 | Readers | One may reconnect to other content through a relay, or over TCP after the network has reset its connection or the host has rebooted. So may one whose VM migrates while the source's daemon is down |
 | Imports | A raw disk that holds one container or compressed stream and only zeros besides is converted, unless it is named `.raw`. A writer that stalls for a whole import goes unnoticed |
 | Upgrades | A clone without a digest that the preview has upgraded is not served, and its release is unchecked. A slow copy of 0.2.0's array in which blocks were only overwritten passes |

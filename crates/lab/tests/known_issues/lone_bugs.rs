@@ -67,13 +67,13 @@ scripts! {
     #[ignore = "depends on a race or on the machine's speed"]
     export_walks_adopted_holes, [], Open("exporting 1 MiB of data has not ended");
     neighbour_lets_tcp_reader_mix, [], Fixed;
-    new_mount_point_stops_join, [Namespaces], Open("no host can join, since etcd's port looks");
+    new_mount_point_stops_join, [Namespaces], Fixed;
     #[ignore = "needs the programs of the preview"]
-    previews_array_cannot_go_to_new_machines, [Namespaces], Open("init --recover demands the upgrade, and");
-    recovery_leaves_half_restored_folder, [], Open("the first run's copy stays in");
-    reopen_all_skips_unwitnessed_head, [], Open("reopen --all has succeeded, and status has");
+    previews_array_cannot_go_to_new_machines, [Namespaces], Fixed;
+    recovery_leaves_half_restored_folder, [], Fixed;
+    reopen_all_skips_unwitnessed_head, [], Fixed;
     restore_in_place_stops_at_replaced_volume, [], Open("the steps have deleted vm1, and then");
     trim_waits_for_the_room_it_frees, [LoopDevices], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
-    two_hosts_vouch_for_same_copy, [], Open("was answered from the copy");
+    two_hosts_vouch_for_same_copy, [], Fixed;
 }

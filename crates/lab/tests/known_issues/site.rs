@@ -43,6 +43,10 @@ scripts! {
     array_of_another_user_admits_no_host, [Namespaces], Fixed;
     rebuilt_site_refuses_former_hosts, [Namespaces], Fixed;
     restarted_recovery_forgets_paused_daemons, [], Fixed;
+    recovery_killed_at_marker_forgets_daemons, [], Fixed;
+    passing_read_error_becomes_zeros, [], Fixed;
+    #[ignore = "depends on a race or on the machine's speed"]
+    abandoned_pair_serves_reopened_disk, [Namespaces, Fuse], Open("the old VM's write is still acknowledged");
     returning_spares_reset_ends_new_etcd, [Namespaces], Fixed;
     reset_amid_promotion_ends_etcd, [Namespaces], Fixed;
     renumbered_replacement_keeps_dead_member, [Namespaces], Fixed;

@@ -4,7 +4,7 @@ use crate::commands::limits::KEPT_NAME_CHARS;
 use crate::commands::volumes::trouble_with;
 use anyhow::{Result, bail, ensure};
 use blockpool_array::manifests::{self, Manifest, ManifestName, Newest, Unreadable};
-use blockpool_array::{Array, DISKS_FOLDER, Error};
+use blockpool_array::{Array, Error, path_of_folder};
 use blockpool_block::{
     BLOCK_BYTES, Block, DiskId, DiskRecord, Fingerprint, Folder, FolderOp, FolderReply, Image, Map, Volume, VolumeName,
 };
@@ -125,7 +125,7 @@ async fn try_to_take(array: &Array) -> Result<Option<Inventory>> {
             Manifest::Disk(disk) => inventory.disks.push(disk),
         }
     }
-    inventory.note_what_lacks_a_manifest(&disk_folders(array).await?);
+    inventory.note_what_lacks_a_manifest(&folders(array).await?);
     Ok(Some(inventory))
 }
 
@@ -176,17 +176,26 @@ async fn digest_in_index(array: &Array, image: &Volume, problems: &mut Vec<Strin
 
 /// The disks that have a folder, whatever the manifests say.
 pub async fn disk_folders(array: &Array) -> Result<Vec<DiskId>> {
+    Ok(folders(array).await?.into_iter().filter(|folder| matches!(folder, Folder::Disk(_))).map(Folder::disk).collect())
+}
+
+async fn folders(array: &Array) -> Result<Vec<Folder>> {
     let FolderReply::Folders(folders) = array.folder(FolderOp::ListFolders).await? else {
         bail!("listing the disks' folders has got the wrong kind of answer")
     };
-    Ok(folders.into_iter().filter(|folder| matches!(folder, Folder::Disk(_))).map(|folder| folder.disk()).collect())
+    Ok(folders)
 }
 
 impl Inventory {
-    fn note_what_lacks_a_manifest(&mut self, folders: &[DiskId]) {
+    fn note_what_lacks_a_manifest(&mut self, folders: &[Folder]) {
         let named = BTreeSet::from_iter(self.disks.iter().map(|disk| disk.id));
-        for DiskId(id) in folders.iter().filter(|folder| !named.contains(folder)) {
-            self.problems.push(format!("no usable manifest names the folder {DISKS_FOLDER}/{id:016x}; it is kept"));
+        for folder in folders.iter().filter(|folder| !named.contains(&folder.disk())) {
+            let path = path_of_folder(*folder);
+            self.problems.push(match folder {
+                Folder::Disk(_) => format!("no usable manifest names the folder {path}; it is kept"),
+                Folder::Draft(_) => format!("an interrupted command has left {path}, which the daemons will remove"),
+                Folder::GivenUp(_) => continue,
+            });
         }
     }
 }
