@@ -19,6 +19,7 @@ a daemon's restart a running VM has no connection. And a paused or cut-off host 
 - A note is written before the handshake is answered, in `SOCKET.users/`. It names the process by number, start time and boot.
 - It ends when the *client* hangs up, or its process ends. "For as long as the process lives" would keep a disk that was unplugged from a running VM.
 - A client over TCP, or in another PID namespace, can't be seen. If the daemon has ended its connection, the answer is *unknown* until it comes back or is detached.
+- Over TCP the network can hang up too, and a client can outlive its host's reboot. So a writer there is *unknown* after any end but a goodbye, and its note has a copy under /var/lib.
 - A reset, a revert, a delete and a template refuse on *unknown*. `fence --powered-off`, `forget` and `disk detach` are the operator's word. A start goes ahead, so that a dead host's VMs need no fence.
 - A process that comes back by `DISK@NAME` gets only the token that it had, unless a manager says that it plugs the disk in.
 - A delete needs one holder that hears of it or has ended. One is enough, since an owner needs a lease from every peer. Demanding all would refuse deletes whenever one host is down.

@@ -10,7 +10,7 @@ use super::home_locks::HomeLocks;
 use super::mailbox::{Event, Mailbox};
 use super::migrations::Migrations;
 use super::opened::Opened;
-use super::users::{Note, Process, Stage, Users};
+use super::users::{Note, Process, Route, Stage, Users};
 use blockpool_array::Array;
 use blockpool_block::{DiskId, Incarnation};
 use blockpool_cluster::links::{self, Answer, Caller, Question, Reading, TokenUser};
@@ -254,7 +254,9 @@ impl Handshakes {
         }
         let (home, size_bytes) = (opened.home().cloned(), info.size_bytes);
         let reading = opened.content_read().map(|content| Reading { content, machine: self.machine });
-        let mut note = Note { process, export: name.into(), disk: opened.disk(), token, home, size_bytes, reading };
+        let route = if self.machine.is_some() { Route::Tcp } else { Route::Unix };
+        let mut note =
+            Note { process, export: name.into(), disk: opened.disk(), token, home, size_bytes, reading, route };
         if let Some(earlier) = self.users.outdated_reading(&note) {
             if process.is_none() {
                 let why = format!(

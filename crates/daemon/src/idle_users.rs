@@ -12,6 +12,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 pub async fn look_after(users: Users, home_locks: HomeLocks, etcd: Etcd) {
     // A token that has ended keeps its entry, with no lock.
+    tokio::spawn(forget_writers_of_gone_disks(users.clone(), etcd.clone()));
     let mut locks = Map::default();
     loop {
         users.forget_ended();
@@ -29,5 +30,19 @@ pub async fn look_after(users: Users, home_locks: HomeLocks, etcd: Etcd) {
             }
         }
         sleep(LOOK_EVERY).await;
+    }
+}
+
+/// Not even a reboot ends the note of a client over TCP, and it would keep a released volume locked.
+async fn forget_writers_of_gone_disks(users: Users, etcd: Etcd) {
+    let mut awaited = users.awaited_over_tcp();
+    while !awaited.is_empty() {
+        let Ok(disks) = etcd.disks().await else {
+            sleep(LOOK_EVERY).await;
+            continue;
+        };
+        for gone in awaited.drain(..).filter(|id| disks.iter().all(|disk| disk.id != *id)) {
+            users.forget_writers_over_tcp(gone);
+        }
     }
 }

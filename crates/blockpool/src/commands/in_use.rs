@@ -139,6 +139,9 @@ impl Operator {
                 };
                 answer(format!("{host} has lost a client whose process it can't see; {detach}"))
             }
+            Some(TokenUser::Lost) => {
+                InUse::Unknown(format!("{host} has lost a client over TCP that has not said goodbye; {detach}"))
+            }
             // A forgotten host may only be getting a new address, or be cut off.
             None if powered_off => InUse::No,
             None => InUse::Unknown(format!(

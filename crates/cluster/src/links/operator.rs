@@ -73,6 +73,8 @@ pub enum TokenUser {
     Unseen,
     /// A daemon of a version that kept no notes may have had a client.
     Presumed,
+    /// A client over TCP has gone with no goodbye. It may have crashed, or only have lost its connection.
+    Lost,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -41,6 +41,8 @@ pub struct Connection {
     presence: Presence,
     /// The client can no longer be written to.
     deaf: bool,
+    /// The first error of its socket, which is the one that says how the connection has ended.
+    failure: Option<io::ErrorKind>,
     /// Received, and not yet taken by the transmission.
     unread: Vec<u8>,
     pub pause: Pause,
@@ -69,6 +71,7 @@ impl Connection {
             socket,
             presence: Presence::Here,
             deaf: false,
+            failure: None,
             unread,
             pause,
             listed: false,
@@ -87,6 +90,15 @@ impl Connection {
         self.pause == Pause::Goodbye || self.has_hung_up()
     }
 
+    fn departure(&self) -> Option<Stage> {
+        let has_said_goodbye = self.pause == Pause::Goodbye || self.presence == Presence::Parting;
+        self.has_departed().then_some(match self.failure {
+            _ if has_said_goodbye || self.via == Transport::Unix => Stage::Departed,
+            None | Some(io::ErrorKind::UnexpectedEof | io::ErrorKind::BrokenPipe) => Stage::Closed,
+            Some(_) => Stage::Broken,
+        })
+    }
+
     pub fn is_finished(&self) -> bool {
         match self.pause {
             Pause::Goodbye => !self.transmission.has_open_requests() && !self.has_unsent_replies(),
@@ -102,8 +114,8 @@ impl Connection {
     /// Returns the socket if to close it now could cost the client its last replies.
     pub fn end(mut self, shared: &mut Shared) -> Option<Socket> {
         let is_parting = self.pause == Pause::Goodbye && self.is_finished() && self.via == Transport::Tcp;
-        if let (true, Some(visit)) = (self.has_departed(), &mut self.visit) {
-            visit.stage = Stage::Departed;
+        if let (Some(stage), Some(visit)) = (self.departure(), &mut self.visit) {
+            visit.stage = stage;
         }
         shared.overhead.set(&mut self.overhead, 0);
         self.transmission.end(shared);
@@ -131,6 +143,7 @@ impl Connection {
             Ok(())
         });
         self.socket = received.is_ok().then_some(socket);
+        self.failure = self.failure.or(received.err().map(|error| error.kind()));
         if self.presence == Presence::Gone && understood.is_ok() {
             understood = self.take_unread(shared);
         }
@@ -194,7 +207,9 @@ impl Connection {
     fn send(&mut self, shared: &mut Shared) {
         let outbox = &mut self.transmission.outbox;
         let socket = self.socket.as_mut().filter(|_| !self.deaf);
-        if socket.is_none_or(|socket| socket.flush().and_then(|()| outbox.send(socket)).is_err()) {
+        let sent = socket.map(|socket| socket.flush().and_then(|()| outbox.send(socket)));
+        if sent.as_ref().is_none_or(Result::is_err) {
+            self.failure = self.failure.or(sent.and_then(Result::err).map(|error| error.kind()));
             self.deaf = true;
             outbox.discard();
         }

@@ -1,19 +1,22 @@
 //! Which processes use which disks and images through this host, whether or not they are connected (R34).
 //!
 //! QEMU connects again only for a request, so an idle VM may have no connection for hours after a daemon's restart. A
-//! client therefore stays a user until it has itself hung up, or its process has ended.
+//! client therefore stays a user until it has itself hung up, or its process has ended. Over TCP a firewall or a relay
+//! can hang up too, so there a writer stays one until it says goodbye.
 
+mod lasting;
 mod libvirt;
 mod notebook;
 mod process;
 mod unnoted;
 
-pub use notebook::Note;
+pub use notebook::{Note, Route};
 pub use process::Process;
 pub use unnoted::presume;
 
 use blockpool_block::{DiskId, Map, Token, Volume};
 use blockpool_cluster::links::{Reader, TokenUser};
+use lasting::LastingNotes;
 use notebook::Notebook;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -24,13 +27,14 @@ pub struct Users(Arc<Mutex<State>>);
 
 struct State {
     notebook: Notebook,
+    lasting: LastingNotes,
     users: Map<u64, User>,
 }
 
 struct User {
     note: Note,
     visits: usize,
-    /// A daemon has ended one of its connections, and it has not hung up since. So it may come back.
+    /// A daemon or the network has ended one of its connections, and it has not hung up since. So it may come back.
     is_awaited: bool,
 }
 
@@ -52,8 +56,12 @@ pub struct Visit {
 pub enum Stage {
     Handshake,
     Connected,
-    /// The client has said goodbye or hung up.
+    /// The client has said goodbye, or has hung up at the Unix socket.
     Departed,
+    /// The client or a relay has closed its connection over TCP, with no goodbye.
+    Closed,
+    /// Its connection over TCP was reset, or has timed out.
+    Broken,
 }
 
 /// The living processes of this machine that hold the token. It goes by the notes, and so needs neither daemon nor etcd.
@@ -83,8 +91,11 @@ fn folder_beside(socket: &Path) -> PathBuf {
 impl Users {
     pub fn beside(socket: &Path) -> io::Result<Users> {
         let (notebook, notes) = Notebook::open(folder_beside(socket))?;
-        let users = notes.into_iter().map(|(number, note)| (number, User { note, visits: 0, is_awaited: true }));
-        Ok(Users(Arc::new(Mutex::new(State { notebook, users: users.collect() }))))
+        let (lasting, copies) = LastingNotes::open(socket)?;
+        // A note of this boot replaces its copy.
+        let users =
+            copies.into_iter().chain(notes).map(|(number, note)| (number, User { note, visits: 0, is_awaited: true }));
+        Ok(Users(Arc::new(Mutex::new(State { notebook, lasting, users: users.collect() }))))
     }
 
     /// The note is in its file when this returns. A process that comes back by a name is refused if that has come to mean
@@ -93,6 +104,7 @@ impl Users {
         let (number, written) = {
             let mut state = self.state();
             let number = state.enter(&note)?;
+            state.lasting.put(number, &note);
             (number, state.notebook.put(number, note))
         };
         let visit = Visit { users: self.clone(), number, stage: Stage::Handshake };
@@ -137,9 +149,12 @@ impl Users {
 
     /// For a token that has no connection.
     pub fn awaited_user(&self, token: Token) -> TokenUser {
-        let is_meant = |it: &User| it.is_awaited && it.note.token == Some(token);
+        let is_meant = |it: &User| it.is_awaited && it.note.token == Some(token) && it.note.route != Route::Lost;
+        // This includes one whose connection has just broken, and has yet to be closed.
+        let is_lost = |it: &User| it.note.token == Some(token) && it.note.route != Route::Unix;
         match self.user(|it| is_meant(it) && !unnoted::is_presumed(&it.note)) {
             TokenUser::Nobody if self.user(is_meant) == TokenUser::Unseen => TokenUser::Presumed,
+            TokenUser::Nobody if self.user(is_lost) == TokenUser::Unseen => TokenUser::Lost,
             user => user,
         }
     }
@@ -189,6 +204,17 @@ impl Users {
             Vec::from_iter(self.state().users.values().filter(|it| it.visits == 0).map(|it| it.note.process));
         ended.retain(|process| process.is_some_and(Process::has_ended));
         self.state().forget(|it| ended.contains(&it.note.process));
+    }
+
+    /// The disks whose writers may come back over TCP.
+    pub fn awaited_over_tcp(&self) -> Vec<DiskId> {
+        let is_meant = |it: &&User| it.is_awaited && it.note.token.is_some() && it.note.route != Route::Unix;
+        self.state().users.values().filter(is_meant).filter_map(|it| it.note.disk).collect()
+    }
+
+    /// For a disk that is gone.
+    pub fn forget_writers_over_tcp(&self, disk: DiskId) {
+        self.state().forget(|it| it.note.disk == Some(disk) && it.note.token.is_some() && it.note.route != Route::Unix);
     }
 
     /// The plain disks whose writers may come back.
@@ -249,7 +275,8 @@ impl State {
 
     /// Spares those that have a connection.
     fn forget(&mut self, is_meant: impl Fn(&User) -> bool) {
-        for (number, _) in self.users.extract_if(|_, it| it.visits == 0 && is_meant(it)) {
+        for (number, user) in self.users.extract_if(|_, it| it.visits == 0 && is_meant(it)) {
+            self.lasting.remove(number, &user.note);
             self.notebook.remove(number);
         }
     }
@@ -257,19 +284,24 @@ impl State {
 
 impl Drop for Visit {
     fn drop(&mut self) {
-        let mut state = self.users.state();
+        let state = &mut *self.users.state();
         let user = state.users.get_mut(&self.number).expect("a user with a visit is not forgotten");
         user.visits -= 1;
         match self.stage {
             Stage::Handshake => {}
-            Stage::Connected => user.is_awaited = true,
+            Stage::Connected if user.note.route == Route::Unix => user.is_awaited = true,
+            Stage::Connected => (user.is_awaited, user.note.route) = (true, Route::Tcp),
             // Another program on that machine may be the one that is awaited.
-            Stage::Departed if user.is_unseen_reader() => {}
+            Stage::Departed | Stage::Closed if user.is_unseen_reader() => {}
             Stage::Departed => user.is_awaited = false,
+            Stage::Closed | Stage::Broken => (user.is_awaited, user.note.route) = (true, Route::Lost),
         }
         if user.visits == 0 && !user.is_awaited {
+            state.lasting.remove(self.number, &user.note);
             state.users.remove(&self.number);
             state.notebook.remove(self.number);
+        } else if user.visits == 0 && user.note.route == Route::Lost {
+            drop(state.notebook.put(self.number, user.note.clone()));
         }
     }
 }

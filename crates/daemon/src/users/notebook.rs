@@ -25,6 +25,17 @@ pub struct Note {
     pub size_bytes: u64,
     /// None for a client with a token, since that ends with the content.
     pub reading: Option<Reading>,
+    #[serde(default)]
+    pub route: Route,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Route {
+    #[default]
+    Unix,
+    Tcp,
+    /// Its connection over TCP has ended with no goodbye, or this machine has been booted. It may have ended with that.
+    Lost,
 }
 
 impl Note {
@@ -89,7 +100,7 @@ pub fn read(folder: &Path) -> io::Result<Vec<(PathBuf, Option<Note>)>> {
     Ok(files)
 }
 
-fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     result.map(Some).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(None) } else { Err(error) })
 }
 

@@ -1,6 +1,6 @@
 //! Finds the users that a daemon of a version without notes has left.
 
-use super::notebook::Note;
+use super::notebook::{Note, Route};
 use super::process::Process;
 use crate::access::{Transport, resolve};
 use blockpool_block::{Attachments, DiskRecord, HostId};
@@ -39,6 +39,7 @@ fn notes_of(disk: &DiskRecord, all: &Attachments, host: HostId, qemus: &[(Proces
             home: process.and(disk.home.clone()),
             size_bytes: 0,
             reading: None,
+            route: Route::default(),
         }));
     }
     notes

@@ -23,6 +23,10 @@ scripts! {
     attach_takes_upgraded_vms_disk, [Qemu], Fixed;
     evacuate_misses_idle_vm, [Qemu], Fixed;
     idle_tcp_vm_loses_disk_to_attach, [Qemu], Fixed;
+    broken_connection_frees_running_disk, [Qemu], Fixed;
+    broken_connection_lets_reader_mix, [Qemu], Fixed;
+    rebooted_host_frees_tcp_vms_disk, [Qemu], Fixed;
+    ended_tcp_vm_frees_its_disk, [], Fixed;
     image_delete_misses_idle_vm, [Qemu], Fixed;
     delete_ignores_readers, [], Fixed;
     reader_is_offered_stale_size, [], Fixed;
