@@ -92,6 +92,11 @@ pub enum Command {
         // Use it when that etcd is gone for good (journal/upgrading-to-folders.md).
         #[arg(long, conflicts_with = "file")]
         without_etcd: bool,
+        /// Vouch that each volume and its redo log are of one instant, so that what only the volume has is erased
+        // Gains the upgrade of disks that were reopened after a power cut. Off, since a volume that was copied later than
+        // its redo log looks the same. Use it on the array itself or a snapshot (journal/bugs/upgrade-erases-newer-volume.md).
+        #[arg(long, requires = "without_etcd")]
+        trust_files: bool,
     },
     #[command(flatten)]
     Cluster(ClusterCommand),

@@ -45,6 +45,8 @@ scripts! {
     restarted_recovery_forgets_paused_daemons, [], Fixed;
     recovery_killed_at_marker_forgets_daemons, [], Fixed;
     passing_read_error_becomes_zeros, [], Fixed;
+    #[ignore = "needs the programs of 0.2.0"]
+    upgrade_erases_newer_volume, [], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
     abandoned_pair_serves_reopened_disk, [Namespaces, Fuse], Open("the old VM's write is still acknowledged");
     returning_spares_reset_ends_new_etcd, [Namespaces], Fixed;

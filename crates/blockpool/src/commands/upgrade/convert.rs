@@ -40,7 +40,7 @@ pub async fn upgrade(config: &Config, lost_etcd: LostEtcd, bars: Bars) -> Result
     // `blockpool init --recover` sets a new machine up only once the array has this version's format.
     let is_set_up = config.tls.dir.join(CA_FILE).try_exists().unwrap_or(true);
     ensure!(
-        is_set_up || lost_etcd == LostEtcd::TrustArray,
+        is_set_up || lost_etcd != LostEtcd::Refuse,
         "{} has no certificate to ask etcd with; run this on one of the site's hosts, or if only the array is left add \
          --without-etcd",
         config.tls.dir.display()
@@ -59,11 +59,13 @@ pub async fn upgrade(config: &Config, lost_etcd: LostEtcd, bars: Bars) -> Result
             notice("The array has this version's format already.");
             return Ok(());
         }
-        _ if lost_etcd == LostEtcd::Refuse => bail!(
+        _ if let LostEtcd::TrustArray { is_of_one_instant } = lost_etcd => {
+            survey::by_manifests(folder, marker.cluster(), is_of_one_instant)?
+        }
+        _ => bail!(
             "etcd doesn't have this array's cluster of version 0.2.0, so nothing shows whether its disks were drained; \
              check the [etcd] section, or if that etcd is lost add --without-etcd"
         ),
-        _ => survey::by_manifests(folder, marker.cluster())?,
     };
     let FolderReply::Folders(made) = old.folder(FolderOp::ListFolders, Purpose::Upkeep).await? else {
         bail!("a listing has got the wrong kind of answer");

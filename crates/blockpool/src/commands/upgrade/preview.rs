@@ -28,7 +28,7 @@ pub(super) async fn ask_etcd(
         Ok(Some(_)) => bail!("{} is another cluster's array; check the mount", folder.display()),
         Ok(None) | Err(EtcdError::Recovering) => {
             ensure!(
-                lost_etcd == LostEtcd::TrustArray,
+                lost_etcd != LostEtcd::Refuse,
                 "etcd doesn't have this array's cluster; check the [etcd] section, or if that etcd is lost add \
                  --without-etcd"
             );

@@ -31,13 +31,17 @@ pub const MEMBERS_END_WITHIN: Duration = Duration::from_secs(15);
 pub enum LostEtcd {
     Refuse,
     /// Writes that were only in the hosts' memory are then lost without a word.
-    TrustArray,
+    TrustArray {
+        is_of_one_instant: bool,
+    },
 }
 
 pub struct Surveyed {
     pub disk: OldDisk,
     /// After a power cut, the blocks of a volume that its map doesn't list may hold writes that were given up.
     pub may_have_leftovers: bool,
+    /// Neither etcd nor the operator says that its redo log is as new as its volume.
+    may_have_old_log: bool,
     logged: Version,
 }
 
@@ -102,7 +106,7 @@ pub fn by_etcd(etcd: &OldEtcd, folder: &Path, marked: ClusterId) -> Result<Vec<S
         let is_linked = origin.as_ref().is_some_and(|origin| origin.linked);
         let image = origin.map(|it| images.iter().find(|image| image.id == it.image.id).cloned().unwrap_or(it.image));
         let disk = OldDisk { volume, redo_log, image, is_linked, switches };
-        disks.push(Surveyed { disk, may_have_leftovers: has_leftovers, logged });
+        disks.push(Surveyed { disk, may_have_leftovers: has_leftovers, may_have_old_log: false, logged });
     }
     ensure!(undrained.is_empty(), "not drained: {}; {DRAIN}", some_of(&undrained));
     for Newest { name, content } in manifests::all_in(folder)? {
@@ -131,7 +135,7 @@ pub fn ensure_daemons_have_stopped(folder: &Path, marked: ClusterId) -> Result<(
 }
 
 /// Leaves out the disks that an earlier run has finished.
-pub fn by_manifests(folder: &Path, marked: ClusterId) -> Result<Vec<Surveyed>> {
+pub fn by_manifests(folder: &Path, marked: ClusterId, is_of_one_instant: bool) -> Result<Vec<Surveyed>> {
     ensure_daemons_have_stopped(folder, marked)?;
     ensure_no_saved_logs(folder)?;
     let (all, mut disks) = (manifests::all_in(folder)?, Vec::new());
@@ -142,7 +146,12 @@ pub fn by_manifests(folder: &Path, marked: ClusterId) -> Result<Vec<Surveyed>> {
             Ok(_) => {}
             Err(Unreadable::NotUpgraded(old)) => {
                 let disk = OldDisk::from_manifest(old, &images).with_context(|| format!("{name} is damaged"))?;
-                disks.push(Surveyed { disk, may_have_leftovers: true, logged: Version::default() });
+                disks.push(Surveyed {
+                    disk,
+                    may_have_leftovers: true,
+                    may_have_old_log: !is_of_one_instant,
+                    logged: Version::default(),
+                });
             }
             Err(why) => bail!("{name} {why}; put it back, or move the files _manifest.{}.* away", name.volume),
         }
@@ -167,7 +176,7 @@ fn ensure_none_is_overlooked(folder: &Path, disks: &[Surveyed]) -> Result<()> {
 
 /// Reads all that the conversion will, which must not fail once the old programs are locked out.
 pub async fn ensure_are_whole(folder: &Path, disks: &[&Surveyed]) -> Result<()> {
-    let examine = async |Surveyed { disk, logged, may_have_leftovers }: &Surveyed| {
+    let examine = async |Surveyed { disk, logged, may_have_leftovers, may_have_old_log }: &Surveyed| {
         ensure!(
             identity_link(folder, disk.volume.id).exists() || lies_outside(folder, disk.volume.id)?,
             "the folder lacks its hidden name, as a backup may; use `blockpool disk restore` in a new cluster"
@@ -200,6 +209,11 @@ pub async fn ensure_are_whole(folder: &Path, disks: &[&Surveyed]) -> Result<()> 
             next = end.min(start + BLOCKS_PER_READ);
             storage.blocks(&disk.volume, start..next).await.with_context(|| unreadable_at(start))?;
         }
+        ensure!(
+            !may_have_old_log || !disk.has_unlisted_data(storage, &content).await?,
+            "its volume has writes that its redo log lacks, which were given up after a power cut or copied later; if you \
+             know that both are of one instant, add --trust-files, which erases those"
+        );
         Ok(())
     };
     let examine = async |it| examine(it).await.with_context(|| format!("can't upgrade disk {}", it.disk.volume));

@@ -235,7 +235,8 @@ fn a_drained_array_whose_etcd_is_lost_is_upgraded_and_recovered_without_writes_t
     for disk in ["plain", "whole", "linked"] {
         overwrite(cluster.volumes_dir().join(disk), 3 << 20, 5 << 12);
     }
-    assert!(cluster.ok("upgrade --without-etcd").contains("`blockpool recover`"));
+    assert_is_refused(&cluster, "upgrade --without-etcd", "--trust-files");
+    assert!(cluster.ok("upgrade --without-etcd --trust-files").contains("`blockpool recover`"));
     cluster.ok("recover");
     start_and_assert_all_is_whole(&cluster);
 }
