@@ -60,6 +60,7 @@ async fn arrive(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Files, 
     // A save that is still owed would look like a VM that has run on.
     settle(site, |disk| wanted.iter().any(|it| it.disk == disk)).await?;
 
+    site.ledger.note_overlays(domain)?;
     site.ledger.note_earlier_save(vm, save_file::identity_of(&files.managed_save))?;
     site.ledger.note_shared(vm, &operator.versions_of(&site.shared_by(domain)).await?)?;
 

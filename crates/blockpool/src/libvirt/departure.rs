@@ -116,6 +116,7 @@ async fn end_run(
     let steps =
         site.ledger.held(vm)?.into_iter().map(|held| (undo(&held).map_or_else(|| step(&held), Step::Part), held));
     end_each(site, vm, steps.collect()).await?;
+    site.ledger.forget_overlays(vm)?;
     site.ledger.drop_unstarted(vm)
 }
 
@@ -129,7 +130,7 @@ fn step_for(
     let source = site.named_sources(domain).find(|source| source.disk == *disk);
     let is_overlaid = source.is_some_and(|source| source.layer == Layer::Backing);
     let is_written = source.is_some_and(|source| source.layer.is_written());
-    let overlaid = (is_overlaid || is_written).then_some(is_overlaid);
+    let overlaid = (is_overlaid || is_written || site.ledger.has_whole_overlay(domain, disk)).then_some(is_overlaid);
     // A disk that the VM got while etcd was down is not marked as used yet.
     let marks = MarkChange { used: source.map(|_| true), overlaid, ..MarkChange::NONE };
     let ended = Parting { marks, ..Parting::default() };
@@ -138,7 +139,7 @@ fn step_for(
         // Only this says that the source has not run since it sent its memory (A6). The destination has no token of a disk
         // that was unplugged, so an incoming one is a stray copy's.
         "migrated" if source.is_some() => return Step::Handover,
-        "shutdown" | "destroyed" if is_written => return Step::RetireUncovered,
+        "shutdown" | "destroyed" if overlaid == Some(false) => return Step::RetireUncovered,
         "shutdown" | "destroyed" if !is_overlaid => return Step::Retire,
         "saved" if source.is_some() => {
             Parting { last_writer: memory, marks: MarkChange { saved: Some(true), ..marks }, ..ended }

@@ -6,6 +6,7 @@ use blockpool_block::{AttachmentName, Token};
 use quick_xml::Reader;
 use quick_xml::events::Event;
 use roxmltree::{Document, Node};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Deref;
 use std::path::PathBuf;
@@ -19,6 +20,12 @@ pub struct Domain {
     pub uuid: Uuid,
     pub name: String,
     pub sources: Vec<Source>,
+    /// The names of all its disks in the VM.
+    pub targets: Vec<String>,
+    /// By an export's name, the local file that lies directly on it.
+    pub overlays: BTreeMap<String, String>,
+    /// The local files that libvirt knows to have no backing store.
+    pub whole_files: Vec<String>,
     /// libvirt then takes a shutdown for a reboot, and calls no hook.
     pub restarts_on_poweroff: bool,
     pub stamp: Stamp,
@@ -68,7 +75,14 @@ impl Domain {
         let uuid_element = child(root, "uuid").context("the VM's XML has no UUID")?;
         let uuid = uuid_element.text().unwrap_or_default().parse()?;
         let parts = root.children().filter(|part| part.has_tag_name("devices") || part.has_tag_name("os"));
-        let sources = parts.flat_map(|part| part.descendants()).filter_map(Source::of).collect();
+        let nodes = parts.flat_map(|part| part.descendants());
+        let sources = nodes.clone().filter_map(Source::of).collect();
+        let disks = nodes.clone().filter(|node| node.has_tag_name("disk"));
+        let targets = disks.filter_map(|disk| attribute_of(disk, "target", "dev")).collect();
+        let stores = nodes.filter(|node| node.has_tag_name("backingStore"));
+        let file_on = |store: Node| attribute_of(store.parent_element()?, "source", "file");
+        let overlays = stores.clone().filter_map(|it| attribute_of(it, "source", "name").zip(file_on(it))).collect();
+        let whole_files = stores.filter(|store| !store.has_children()).filter_map(file_on).collect();
         let metadata = child(root, "metadata");
         let element = metadata.and_then(|metadata| metadata.children().find(Stamp::is_element));
         let at_start_of = |node: Node| node.range().start..node.range().start;
@@ -82,7 +96,18 @@ impl Domain {
         let on_poweroff = child(root, "on_poweroff").and_then(|it| it.text());
         let restarts_on_poweroff = on_poweroff.is_some_and(|action| action.contains("restart"));
         let name = child(root, "name").and_then(|it| it.text()).unwrap_or_default().into();
-        Ok(Domain { uuid, name, sources, restarts_on_poweroff, stamp, announcement, around_stamp })
+        Ok(Domain {
+            uuid,
+            name,
+            sources,
+            targets,
+            overlays,
+            whole_files,
+            restarts_on_poweroff,
+            stamp,
+            announcement,
+            around_stamp,
+        })
     }
 
     pub fn xml_with_stamp(&self, element: &str) -> String {
@@ -154,6 +179,10 @@ impl Layer {
 
 fn child<'a, 'input>(node: Node<'a, 'input>, name: &str) -> Option<Node<'a, 'input>> {
     node.children().find(|child| child.has_tag_name(name))
+}
+
+fn attribute_of(node: Node, child_name: &str, attribute: &str) -> Option<String> {
+    child(node, child_name)?.attribute(attribute).map(Into::into)
 }
 
 impl Uuid {

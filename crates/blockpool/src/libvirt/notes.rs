@@ -11,10 +11,11 @@
 //! | `late/UUID` | Those of stamps that had not arrived when their runs ended, and so may reach a later run |
 //! | `earlier-save/UUID` | The identity of the managed save that the VM had when it came here, if any |
 //! | `shared/UUID` | The versions that the VM's read-only disks had when it came here |
+//! | `overlays/UUID` | The local file that was last seen to lie on each of the VM's exports |
 //! | `uncopied/UUID` | The serial number of a stamp that no copy of the memory had when libvirt ceased to tell events |
 //! | `stand-ins/UUID` | The tokens of restores that failed under a release before 0.3.0 |
 
-use super::domain::Uuid;
+use super::domain::{Domain, Uuid};
 use crate::commands::Parting;
 use crate::manager::ledger::{Ledger, get, put, remove, unless_missing};
 use anyhow::Result;
@@ -157,6 +158,29 @@ impl Ledger {
 
     pub fn note_shared(&self, vm: &Uuid, versions: &Versions) -> Result<()> {
         put(&self.path("shared", vm), versions)
+    }
+
+    pub fn note_overlays(&self, domain: &Domain) -> Result<()> {
+        if domain.overlays.is_empty() {
+            return Ok(());
+        }
+        let mut overlays = self.overlays(&domain.uuid)?;
+        overlays.extend(domain.overlays.clone());
+        put(&self.path("overlays", &domain.uuid), &overlays)
+    }
+
+    /// Whether the overlay that this run has had on the disk needs it no more, as after `virsh blockpull`.
+    pub fn has_whole_overlay(&self, domain: &Domain, disk: &str) -> bool {
+        let mut overlays = self.overlays(&domain.uuid).unwrap_or_default().into_iter();
+        overlays.any(|(export, file)| export.split('@').next() == Some(disk) && domain.whole_files.contains(&file))
+    }
+
+    pub fn forget_overlays(&self, vm: &Uuid) -> Result<()> {
+        remove(&self.path("overlays", vm))
+    }
+
+    fn overlays(&self, vm: &Uuid) -> Result<BTreeMap<String, String>> {
+        get(&self.path("overlays", vm)).map(Option::unwrap_or_default)
     }
 
     /// Dismisses the VM's watcher too.

@@ -48,6 +48,12 @@ pub async fn plug(config: &Path, vm: &str, request: &DiskXml, is_persistent: boo
         if is_its_own {
             newcomer.attach(&wanted, Token(rand::random()), AttachMode::Start, &head).await?;
         } else {
+            // libvirt would say so only after the reset.
+            ensure!(
+                !domain.targets.contains(&request.target),
+                "{vm} has a {} already; choose another --target",
+                request.target
+            );
             newcomer.attach_afresh(&wanted).await?;
         }
         operator.plug(&site.host, &format!("{disk}@{}", wanted.name)).await?;

@@ -331,6 +331,7 @@ impl Watcher<'_> {
         if !self.is_wanted()? {
             return Ok(domain.stamp);
         }
+        site.ledger.note_overlays(&domain)?;
         let unguarded = wanted.iter().filter(|it| domain.restarts_on_poweroff && it.layer.is_written());
         self.unguarded = unguarded.map(|it| it.disk.clone()).collect();
         for Wanted { disk, name, layer } in wanted {

@@ -146,6 +146,10 @@ scripts! {
     #[ignore = "needs real libvirt"]
     transient_overlay_loses_its_base, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
+    refused_plug_resets_saved_desktop, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    pulled_overlay_pins_disk, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
     failed_start_resets_saved_desktop, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     late_auto_reset_misses_poweroffs, [Namespaces, Qemu], Fixed;

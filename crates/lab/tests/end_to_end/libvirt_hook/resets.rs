@@ -335,3 +335,36 @@ fn a_vm_that_gets_auto_reset_while_it_runs_is_not_left_to_restart_at_its_powerof
     cluster.ok(&format!("disk auto-reset {} on", DISKS[1]));
     wait_until("the action is set back", || actions().contains("destroy"));
 }
+
+#[test]
+fn a_plug_whose_target_is_taken_resets_nothing() {
+    let cluster = cluster_of_clones();
+    let [first, second] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS[host..=host]));
+    first.start();
+    first.assert_writes(1);
+    let saved = first.save();
+    wait_for_steps(&first);
+    second.start();
+    second.put("device", "");
+    second.blockpool(&["plug", "--as", "vm", "--", VM, DISKS[0]]).fails();
+    first.launch(Some("restore"), &saved).unwrap();
+    assert_eq!(bytes_of_disks(&cluster)[0], 1);
+}
+
+#[test]
+fn a_disk_is_let_go_once_its_overlay_is_whole_and_not_if_that_has_only_left_the_vm() {
+    let cluster = cluster_of_clones();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let backing = libvirt.devices.replace("<disk ", "<backingStore ").replace("</disk>", "</backingStore>");
+    let mut run_and_end_with = |file: &str| {
+        libvirt.devices = format!("<disk><source file='/overlay'/>{backing}</disk>");
+        libvirt.start();
+        libvirt.devices = format!("<disk><source file='{file}'/><backingStore/></disk>");
+        libvirt.release("shutdown");
+        wait_for_steps(&libvirt);
+    };
+    run_and_end_with("/copy");
+    assert!(cluster.fails(&format!("disk reset {}", DISKS[0])).contains("overlay"));
+    run_and_end_with("/overlay");
+    cluster.ok(&format!("disk reset {}", DISKS[0]));
+}
