@@ -46,6 +46,7 @@ pub async fn for_restore(
     let judge = |attachments| judge_memory(site, operator, domain, disk, attachments, saved, managed_save);
     let verdict = judge(head.attachments).await;
     if verdict.is_err()
+        && !site.misses_writes_of(domain)
         && let Some(earlier) = operator.open_resumption(disk, head).await?
         && let Ok(mode) = judge(Attachments { last_writer: Some(earlier.memory), ..Attachments::default() }).await
         && operator.ensure_can_start(disk).await.is_ok()

@@ -22,6 +22,7 @@ pub struct Domain {
     pub sources: Vec<Source>,
     /// The names of all its disks in the VM.
     pub targets: Vec<String>,
+    pub writable_targets: Vec<String>,
     /// By an export's name, the local file that lies directly on it.
     pub overlays: BTreeMap<String, String>,
     /// The local files that libvirt knows to have no backing store.
@@ -78,7 +79,9 @@ impl Domain {
         let nodes = parts.flat_map(|part| part.descendants());
         let sources = nodes.clone().filter_map(Source::of).collect();
         let disks = nodes.clone().filter(|node| node.has_tag_name("disk"));
-        let targets = disks.filter_map(|disk| attribute_of(disk, "target", "dev")).collect();
+        let target = |disk| attribute_of(disk, "target", "dev");
+        let targets = disks.clone().filter_map(target).collect();
+        let writable_targets = disks.filter(|disk| child(*disk, "readonly").is_none()).filter_map(target).collect();
         let stores = nodes.filter(|node| node.has_tag_name("backingStore"));
         let file_on = |store: Node| attribute_of(store.parent_element()?, "source", "file");
         let overlays = stores.clone().filter_map(|it| attribute_of(it, "source", "name").zip(file_on(it))).collect();
@@ -101,6 +104,7 @@ impl Domain {
             name,
             sources,
             targets,
+            writable_targets,
             overlays,
             whole_files,
             restarts_on_poweroff,

@@ -38,6 +38,12 @@ impl Site {
         domain.sources.iter().filter(|it| it.access != Access::Plain && self.listens_at(&it.socket))
     }
 
+    /// Whether the VM has a disk whose writes the cluster doesn't see, such as a local file or an overlay.
+    pub fn misses_writes_of(&self, domain: &Domain) -> bool {
+        let is_ours = |target| self.named_sources(domain).any(|it| it.target.as_ref() == Some(target));
+        !domain.writable_targets.iter().all(is_ours)
+    }
+
     /// The disks and images that the VM reads by their plain names, and so has no token of.
     pub fn shared_by<'a>(&self, domain: &'a Domain) -> BTreeSet<&'a str> {
         let plain = domain.sources.iter().filter(|it| it.access == Access::Plain && self.listens_at(&it.socket));

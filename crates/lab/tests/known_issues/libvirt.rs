@@ -146,6 +146,8 @@ scripts! {
     #[ignore = "needs real libvirt"]
     transient_overlay_loses_its_base, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
+    used_save_is_restored_on_written_overlay, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
     refused_plug_resets_saved_desktop, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     pulled_overlay_pins_disk, [Namespaces, Qemu], Fixed;

@@ -578,3 +578,15 @@ fn a_backup_job_leaves_the_stamp_and_any_other_job_does_not() {
     end_job(6);
     wait_until("the stamp has changed", || libvirt.metadata_now() != stamp);
 }
+
+#[test]
+fn a_used_save_stays_refused_if_its_guest_may_have_written_to_a_local_disk() {
+    let cluster = cluster();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.devices += "<disk><source file='/local'/><target dev='vdb'/></disk>";
+    libvirt.start();
+    let saved = libvirt.save();
+    libvirt.launch(Some("restore"), &saved).unwrap();
+    libvirt.release_with(&libvirt.xml(&libvirt.metadata()), "crashed");
+    assert_refused(libvirt.launch(Some("restore"), &saved), CHANGED);
+}
