@@ -31,8 +31,8 @@ pub fn recorded_by(op: &FolderOp) -> Option<(DiskId, Position)> {
     (!position.is_rescue()).then_some((*disk, position))
 }
 
-/// Notes that the epoch has had a record, after its first. Unlike a record, this file keeps its name for as long as the
-/// epoch lasts, so even a slow copy of the folder gets it.
+/// Notes that the epoch has had a record, after its first. Unlike a record, this file keeps its name and outlasts the
+/// epoch, so even a slow copy of the folder gets it.
 pub async fn record_epoch(io: &impl Io, disk: DiskId, epoch: Epoch) -> Result<()> {
     Files { io, folder: Folder::Disk(disk), purpose: Purpose::Logging }.create(File::Epoch(epoch)).await
 }
@@ -53,6 +53,9 @@ pub async fn delete_unneeded(io: &impl Io, epoch: Epoch, counted: &View) -> Resu
     let is_earlier = |other: Epoch| other.number < epoch.number || planted!(DeletesLaterEpochs);
     let record = |file: &File| if let File::Record(position) = file { Some(*position) } else { None };
     let newest_record = listed.iter().filter_map(record).filter(|record| record.epoch == epoch).max();
+    // A slow copy may have taken an earlier head, and miss that epoch's records. Only this file then shows that.
+    let last_recorded = listed.iter().rfind(|file| matches!(file, File::Epoch(other) if is_earlier(*other)));
+    let is_in_use = |other| needed.files.iter().any(|file| matches!(file, File::Numbered(it) if it.epoch == other));
     let may_go = |file: &&File| match **file {
         // A reset must leave no copies of what it has discarded.
         File::Numbered(file) if file.kind == Kind::Pack => {
@@ -62,7 +65,7 @@ pub async fn delete_unneeded(io: &impl Io, epoch: Epoch, counted: &View) -> Resu
         File::Header(position) if position.epoch == epoch => position < counted.position(),
         File::Record(position) if position.epoch == epoch => Some(position) < newest_record,
         File::Numbered(file) => is_earlier(file.epoch),
-        File::Epoch(other) => is_earlier(other),
+        File::Epoch(other) => is_earlier(other) && Some(*file) != last_recorded && !is_in_use(other),
         File::Header(position) | File::Record(position) => is_earlier(position.epoch),
     };
     let is_unneeded = |file: &&File| !needed.contains(file) && may_go(file);

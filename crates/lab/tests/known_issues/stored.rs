@@ -38,6 +38,7 @@ scripts! {
     check_calls_busy_disk_damaged, [], Fixed;
     restored_overlay_lacks_its_image, [], Fixed;
     export_mixes_states_across_revert, [], Fixed;
+    slow_copy_drops_vms_whole_run, [], Fixed;
     restore_stumbles_over_fingerprinting, [], Fixed;
     lost_image_blocks_every_restore, [], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
