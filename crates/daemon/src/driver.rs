@@ -13,7 +13,7 @@ use super::overrun::Overrun;
 use super::process;
 use super::shards::{Layout, Shards};
 use blockpool_array::Outcome;
-use blockpool_block::{ArrayResult, FolderError, Incarnation, Map, Time};
+use blockpool_block::{ArrayResult, ClusterId, FolderError, Incarnation, Map, Time};
 use blockpool_cluster::links::{HostStatus, Reads};
 use blockpool_cluster::socket::{Poller, Readiness};
 use blockpool_disk::EtcdReply;
@@ -65,6 +65,7 @@ pub struct Driver {
 struct About {
     name: String,
     id: Incarnation,
+    cluster: ClusterId,
     memory_bytes: u64,
     started: Time,
     members: usize,
@@ -84,6 +85,7 @@ impl Driver {
     /// Its own buffers, its workers and the array's threads come out of `config.memory_bytes`.
     pub fn new(
         name: &str,
+        cluster: ClusterId,
         config: blockpool_host::Config,
         mailbox: Mailbox,
         background: BackgroundIo,
@@ -111,6 +113,7 @@ impl Driver {
             about: About {
                 name: name.into(),
                 id,
+                cluster,
                 memory_bytes: memory_bytes as u64,
                 started: now,
                 members: 0,
@@ -346,6 +349,7 @@ impl Driver {
         let status = HostStatus {
             name: self.about.name.clone(),
             id: self.about.id,
+            cluster: self.about.cluster,
             version: env!("CARGO_PKG_VERSION").into(),
             uptime: clock::now().since(self.about.started),
             leaving: !matches!(self.phase, Phase::Serving),

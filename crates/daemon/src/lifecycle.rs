@@ -202,7 +202,7 @@ pub async fn start(
         clock_may_stop: host.clock_may_stop.unwrap_or_else(super::clock::may_stop),
         store,
     };
-    let driver = Driver::new(&host.name, settings, mailbox, background)?;
+    let driver = Driver::new(&host.name, cluster, settings, mailbox, background)?;
     tracing::info!(name = host.name, host = me.host.0, run = me.run, socket = %host.nbd_socket.display(), "serving");
     process::tell_systemd(NotifyState::Ready);
     Ok((driver, ending))

@@ -6,7 +6,9 @@ use super::hello::{CallFor, greet};
 use super::readers::Reader;
 use super::traffic::{ExportTraffic, Reads};
 use crate::tls::{Credentials, Serial};
-use blockpool_block::{DiskId, DiskRecord, Fingerprint, Image, Incarnation, SessionId, Sight, Token, VisitId, Volume};
+use blockpool_block::{
+    ClusterId, DiskId, DiskRecord, Fingerprint, Image, Incarnation, SessionId, Sight, Token, VisitId, Volume,
+};
 use blockpool_disk::{Command, CommandError, Outcome};
 use blockpool_host::DiskBoot;
 use serde::{Deserialize, Serialize};
@@ -30,6 +32,7 @@ const MAX_OPEN_QUESTIONS: usize = 8192;
 pub struct HostStatus {
     pub name: String,
     pub id: Incarnation,
+    pub cluster: ClusterId,
     pub version: String,
     pub uptime: Duration,
     pub leaving: bool,

@@ -16,6 +16,7 @@ scripts! {
     restore_from_array_forgets_drain, [], Fixed;
     export_from_array_passes_old_folder, [], Fixed;
     right_folder_is_taken_for_old, [], Fixed;
+    delete_in_drill_drops_live_writes, [], Fixed;
     reopen_misses_last_flushes, [], Fixed;
     reopen_without_owner_is_silent, [], Fixed;
 }
