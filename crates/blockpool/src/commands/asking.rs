@@ -261,8 +261,28 @@ impl Errand<'_> {
                 let (verb, name) = (verb(&self.command), &self.disk.name);
                 bail!("can't {verb} disk {name}: {why}; see `blockpool status`, and run this again");
             }
+            if self.is_better_drained_elsewhere(&status).await? {
+                return Ok("it lacks the array".into());
+            }
             of_array.into_iter().for_each(|why| self.explain(why));
         }
+    }
+
+    /// Any host can drain a disk that none holds.
+    async fn is_better_drained_elsewhere(&self, asked: &HostStatus) -> Result<bool> {
+        let is_holder = asked.host.disks.iter().any(|disk| disk.id == self.disk.id && !disk.logs.is_empty());
+        if is_holder || asked.array.array.is_none() || !matches!(self.command, Command::Drain | Command::Flush) {
+            return Ok(false);
+        }
+        let contacts = &self.operator.contacts;
+        let members = contacts.members().await?;
+        let staying = members.values().filter(|live| !live.member.leaving);
+        for address in Vec::from_iter(staying.map(|live| live.address)) {
+            if contacts.status(address).await.is_ok_and(|status| status.array.array.is_none()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Fails once this kind of trouble has lasted for too long.
