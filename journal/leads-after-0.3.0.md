@@ -10,7 +10,7 @@ The models that made and tested the fixes read these gaps in the code. None has 
 | Copies of the array | `recover` knows an old one only on a host that `init` or `join` has set up |
 | Power cuts | An owner that dies between a checkpoint and telling its peer may leave writes unlogged for over 10 s |
 | Revocation | NBD clients, and commands on a site with its own etcd, don't check a server against the revocations |
-| Readers | One may reconnect to other content through a relay, or over TCP after the network has reset its connection or the host has rebooted. So may one whose VM migrates while the source's daemon is down |
+| Readers | One may reconnect to other content through a relay. So may one whose VM migrates or is saved while its daemon is down |
 | Imports | A raw disk that holds one container or compressed stream and only zeros besides is converted, unless it is named `.raw`. A writer that stalls for a whole import goes unnoticed |
 | Upgrades | A clone without a digest that the preview has upgraded is not served, and its release is unchecked. A slow copy of 0.2.0's array in which blocks were only overwritten passes |
 

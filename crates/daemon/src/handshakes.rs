@@ -126,6 +126,7 @@ impl Handshakes {
                 // Reading a command line may wait for its process.
                 tokio::task::spawn_blocking(move || self.users.readers()).await.ok().map(Answer::Readers)
             }
+            Question::LastReadBy(vm) => Some(Answer::Readers(self.users.vm_readings.of(&vm))),
             Question::ForgetReaders(name) => {
                 self.users.forget_unseen_readers(&name);
                 Some(Answer::Noted)

@@ -14,6 +14,8 @@ use tokio::time::{sleep, timeout};
 
 /// A host may not have noticed yet that a client has just hung up.
 pub(super) const HANG_UP_WITHIN: Duration = Duration::from_secs(1);
+/// Leaves most of a save's time to etcd.
+const ANSWER_TO_SAVE_WITHIN: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(200);
 
 pub(crate) struct HostsReader {
@@ -65,6 +67,18 @@ impl Operator {
             }
         }
         Ok(None)
+    }
+
+    /// Those of these exports that have other content than the VM was last given on this host. None if that is silent.
+    pub(crate) async fn outdated_exports(&self, host: &str, vm: &str, exports: &BTreeSet<&str>) -> Result<Vec<String>> {
+        let (address, mut outdated) = (self.host(host).await?.address, Vec::new());
+        let question = async { self.contacts.client(address).await.ok()?.last_read_by(vm).await.ok() };
+        for reader in timeout(ANSWER_TO_SAVE_WITHIN, question).await.ok().flatten().unwrap_or_default() {
+            if exports.contains(&*reader.export) && !self.is_current(&reader).await? {
+                outdated.push(reader.export);
+            }
+        }
+        Ok(outdated)
     }
 
     async fn is_current(&self, Reader { export, disk, reading, .. }: &Reader) -> Result<bool> {

@@ -117,8 +117,15 @@ impl Operator {
     }
 
     /// One version of all that a VM reads by these plain names. Its parts are noted with each of the VM's own disks.
-    pub(crate) async fn version_for_save(&self, own: &[&str], names: &BTreeSet<&str>) -> Result<u64> {
-        let versions = self.versions_of(names).await?;
+    /// A name whose content the VM has an `outdated` view of gets a version that it will never have.
+    pub(crate) async fn version_for_save(
+        &self,
+        own: &[&str],
+        names: &BTreeSet<&str>,
+        outdated: Vec<String>,
+    ) -> Result<u64> {
+        let mut versions = self.versions_of(names).await?;
+        versions.extend(outdated.into_iter().map(|name| (name, rand::random())));
         for disk in own {
             if let Ok(record) = self.disk(disk).await {
                 // A full etcd must not keep the restore from noticing a change.

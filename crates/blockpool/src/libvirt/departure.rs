@@ -77,7 +77,12 @@ async fn version_of_shared(site: &Site, domain: &Domain) -> u64 {
         return 0;
     }
     let own = Vec::from_iter(site.named_sources(domain).map(|source| &*source.disk));
-    let version = timeout(ASK_ETCD_FOR, async { site.operator().await?.version_for_save(&own, &shared).await }).await;
+    let find_out = async {
+        let operator = site.operator().await?;
+        let outdated = operator.outdated_exports(&site.host, &domain.uuid, &shared).await?;
+        operator.version_for_save(&own, &shared, outdated).await
+    };
+    let version = timeout(ASK_ETCD_FOR, find_out).await;
     version.ok().and_then(Result::ok).unwrap_or_else(|| {
         let known = site.ledger.shared_at_arrival(&domain.uuid).unwrap_or_default();
         shared.iter().fold(0, |sum, name| sum ^ known.get(*name).copied().unwrap_or_else(rand::random))

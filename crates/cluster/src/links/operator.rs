@@ -93,8 +93,10 @@ pub enum Question {
     UserOf(Token),
     /// Who on this host reads a disk of this name, or would reconnect to one?
     ReaderOf(String),
-    /// Those of all disks.
+    /// Those of all disks that are connected, or whose living processes have yet to reconnect (R34).
     Readers,
+    /// What was the VM with this UUID last given under each disk's name? It may just have ended.
+    LastReadBy(String),
     /// No reader of this name whose process this host can't see will reconnect.
     ForgetReaders(String),
     /// A process that has had another token under this export's name may have the present one.
@@ -190,6 +192,13 @@ impl HostClient {
 
     pub async fn readers(&self) -> io::Result<Vec<Reader>> {
         let Answer::Readers(readers) = self.ask(Question::Readers).await? else { return Err(wrong_answer()) };
+        Ok(readers)
+    }
+
+    pub async fn last_read_by(&self, vm: &str) -> io::Result<Vec<Reader>> {
+        let Answer::Readers(readers) = self.ask(Question::LastReadBy(vm.into())).await? else {
+            return Err(wrong_answer());
+        };
         Ok(readers)
     }
 

@@ -5,7 +5,6 @@ use blockpool_store::Position;
 use serde::{Deserialize, Serialize};
 use std::net::IpAddr;
 
-/// One that is connected, or whose living process has yet to reconnect (R34).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reader {
     /// As the client has asked for it.

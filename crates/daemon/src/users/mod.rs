@@ -9,6 +9,7 @@ mod libvirt;
 mod notebook;
 mod process;
 mod unnoted;
+mod vm_readings;
 
 pub use notebook::{Note, Route};
 pub use process::Process;
@@ -21,9 +22,13 @@ use notebook::Notebook;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
+use vm_readings::VmReadings;
 
 #[derive(Clone)]
-pub struct Users(Arc<Mutex<State>>);
+pub struct Users {
+    state: Arc<Mutex<State>>,
+    pub vm_readings: Arc<VmReadings>,
+}
 
 struct State {
     notebook: Notebook,
@@ -91,16 +96,19 @@ fn folder_beside(socket: &Path) -> PathBuf {
 impl Users {
     pub fn beside(socket: &Path) -> io::Result<Users> {
         let (notebook, notes) = Notebook::open(folder_beside(socket))?;
+        let vm_readings = Arc::new(VmReadings::default());
+        notes.iter().for_each(|(_, note)| vm_readings.enter(note));
         let (lasting, copies) = LastingNotes::open(socket)?;
         // A note of this boot replaces its copy.
         let users =
             copies.into_iter().chain(notes).map(|(number, note)| (number, User { note, visits: 0, is_awaited: true }));
-        Ok(Users(Arc::new(Mutex::new(State { notebook, lasting, users: users.collect() }))))
+        Ok(Users { state: Arc::new(Mutex::new(State { notebook, lasting, users: users.collect() })), vm_readings })
     }
 
     /// The note is in its file when this returns. A process that comes back by a name is refused if that has come to mean
     /// another token, since its memory doesn't fit the disk any more.
     pub async fn admit(&self, note: Note) -> Result<Visit, String> {
+        self.vm_readings.enter(&note);
         let (number, written) = {
             let mut state = self.state();
             let number = state.enter(&note)?;
@@ -165,12 +173,8 @@ impl Users {
     }
 
     pub fn readers(&self) -> Vec<Reader> {
-        let of = |Note { process, export, disk, reading, .. }| {
-            let pid = process.map(|it| it.pid);
-            Some(Reader { export, disk: disk?, reading: reading?, pid, vm: process.and_then(Process::vm) })
-        };
         let notes = self.living(|it| it.note.token.is_none() && (it.visits > 0 || !it.is_unseen_reader()));
-        notes.into_iter().filter_map(of).collect()
+        notes.iter().filter_map(Note::reader).collect()
     }
 
     /// The operator's word that those whose connections were ended will not come back.
@@ -234,7 +238,7 @@ impl Users {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("nothing panics under this lock")
+        self.state.lock().expect("nothing panics under this lock")
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::process::Process;
 use blockpool_block::{DiskId, Token, Volume};
-use blockpool_cluster::links::Reading;
+use blockpool_cluster::links::{Reader, Reading};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, DirBuilder};
 use std::io;
@@ -39,6 +39,12 @@ pub enum Route {
 }
 
 impl Note {
+    /// None unless it reads a disk without a token.
+    pub fn reader(&self) -> Option<Reader> {
+        let (disk, reading, pid) = (self.disk?, self.reading?, self.process.map(|it| it.pid));
+        Some(Reader { export: self.export.clone(), disk, reading, pid, vm: self.process.and_then(Process::vm) })
+    }
+
     /// That of the disk or image.
     pub fn name(&self) -> &str {
         self.export.split_once(['@', '/']).map_or(&self.export, |(name, _)| name)

@@ -178,5 +178,7 @@ scripts! {
     #[ignore = "needs real libvirt"]
     replugged_disk_gives_errors, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
+    saved_reader_gets_other_content, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
     snapshot_lets_boot_skip_auto_reset, [Namespaces, Qemu], Fixed;
 }
