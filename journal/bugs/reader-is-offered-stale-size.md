@@ -5,7 +5,8 @@
 **Cause.** The handshake guessed from the record that the host saw last, and a resize tells only the hosts of attachments.
 
 **Fix.** Without etcd, a reader gets no guess. Its handshake waits for the disk's own description, as its first read would have.
+The first fix also held up readers of a running VM's disk, on a host that had forgotten its owner. The host is now given the head that the last handshake saw.
 
-**Test.** The script of this name.
+**Tests.** The script of this name, and known-reader-waits-for-etcd.
 
 **Cost.** If etcd stays down for 30 s, a reader of a disk without an owner is refused. It used to connect and hang.

@@ -173,7 +173,13 @@ impl Catalog {
             Err(error) if error.is_transient() => {
                 let earlier = self.state().seen.get(name).cloned();
                 match earlier {
-                    Some(Reading::Disk(record, _)) => self.find_disk(record, asked, Some(error)).await,
+                    Some(Reading::Disk(record, head)) => {
+                        // A reader waits for the disk's description. With a head, the host can ask the owner for that.
+                        if let Some(head) = head.filter(|_| !asked.contains('@')) {
+                            self.mailbox.command(record.id, Command::Learn(head)).await;
+                        }
+                        self.find_disk(record, asked, Some(error)).await
+                    }
                     Some(Reading::Image(image)) => self.open_image(image, asked).map_err(|_| error.into()),
                     None => Err(error.into()),
                 }

@@ -29,6 +29,8 @@ scripts! {
     ended_tcp_vm_frees_its_disk, [], Fixed;
     image_delete_misses_idle_vm, [Qemu], Fixed;
     delete_ignores_readers, [], Fixed;
+    #[ignore = "takes 40 s"]
+    known_reader_waits_for_etcd, [], Fixed;
     new_reader_gets_errors_after_reset, [], Fixed;
     reader_is_offered_stale_size, [], Fixed;
     renamed_qemu_gets_other_content, [Qemu], Fixed;
