@@ -192,7 +192,8 @@ fn a_token_outlives_its_daemon_and_keeps_its_disk_from_being_removed() {
         assert_is_revoked(&mut guest);
         let mut reader = cluster.connect(2, "vm");
         assert_eq!(reader.read(0, BLOCK), [1; BLOCK]);
-        cluster.ok("disk delete vm");
+        assert!(cluster.fails("disk delete vm").contains("is being read"));
+        cluster.ok("disk delete vm --force");
         cluster.ok(&detach);
         cluster.ok(&format!("disk create vm --size {SIZE} --reuse-name"));
         assert!(!cluster.is_exported(0, &attached.export) && !cluster.is_exported(0, "vm@guest"));

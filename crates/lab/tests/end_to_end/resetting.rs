@@ -57,7 +57,7 @@ fn a_clone_goes_back_to_its_image_and_on_to_a_larger_one() {
     assert_fails_to_read(&mut reader);
     cluster.ok("drain");
     assert_same("its folder", &cluster.exported("vm"), &new);
-    cluster.ok("disk delete vm");
+    cluster.ok("disk delete vm --force");
     cluster.ok("image delete new");
 }
 
