@@ -107,6 +107,8 @@ pub(super) async fn clean<I: Io>(output: &Output<'_, I>, view: &View, epoch: Epo
         match evacuate(output, view, &map, now).await {
             // Segments that can't be read must not keep the others from their turn.
             Ok(edit) if edit.layer.is_none() && !later.is_empty() => {}
+            // Even an empty round's commit is a checkpoint, which shows the next round what later batches have freed.
+            Ok(edit) if view.position() != view.checkpoint() => break Ok(edit),
             Ok(edit) if is_cut_short && edit.layer.is_none() => break Err(Error::Full),
             result => break result,
         }
