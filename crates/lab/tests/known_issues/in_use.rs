@@ -18,6 +18,7 @@ scripts! {
     two_full_clones_break_each_other, [], Fixed;
     reset_denies_what_it_has_done, [], Fixed;
     reopen_denies_what_it_has_done, [], Fixed;
+    past_trouble_blocks_reopen, [], Fixed;
     reopen_takes_lapsed_hosts_for_stopped, [Namespaces], Fixed;
     handover_forgets_that_source_has_run, [], Fixed;
     attach_takes_upgraded_vms_disk, [Qemu], Fixed;
