@@ -4,6 +4,7 @@ use crate::harness::{Cluster, MIB, Run, assert_same, nbd, random_bytes, tool, wa
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::{Backend, Node, OPERATORS_MOUNT};
+use rustix::process::{Pid, Signal, kill_process};
 use std::time::Duration;
 
 const REOPEN: &str = "disk reopen vm --accept-data-loss";
@@ -313,8 +314,15 @@ fn status_warns_against_powering_off_a_silent_member_with_the_only_copy() {
 #[test]
 fn a_reopen_says_that_the_volume_waits_for_a_fence_and_may_be_run_again() {
     let cluster = cluster_with_disk(Backend::Files, false);
-    let (_guest, content) = flush_durably(&cluster);
+    let (mut guest, mut content) = flush_durably(&cluster);
     wait_until("host-0 may write the volume", || cluster.head("vm").is_some_and(|head| head.home_writer.is_some()));
+    // Only a write that the volume still lacks needs the fence.
+    for writer in cluster.writer_pids(Node::Host(0)) {
+        kill_process(Pid::from_raw(writer.cast_signed()).unwrap(), Signal::STOP).unwrap();
+    }
+    content[..4096].fill(4);
+    guest.write(0, &content[..4096]);
+    guest.flush();
     cluster.kill_all_hosts().unwrap();
     (1..4).for_each(|host| cluster.restart(Node::Host(host)).unwrap());
     cluster.wait_for_state("vm", "waiting");
@@ -327,7 +335,12 @@ fn a_reopen_says_that_the_volume_waits_for_a_fence_and_may_be_run_again() {
     assert!(said.contains("vm: reopened, but") && said.contains("waiting for host-0 to be fenced"), "{said}");
     assert_holds(&cluster, 1, &content);
     cluster.write(1, "vm", 0, &[5; 4096]);
-    assert!(cluster.fails(REOPEN).contains("nothing to reopen"));
+    let mut refusal = String::new();
+    wait_until("host-1 has fenced the living host from which it has taken the disk", || {
+        refusal = cluster.fails(REOPEN);
+        !["host-2", "host-3"].iter().any(|host| refusal.contains(&format!("waiting for {host} to be fenced")))
+    });
+    assert!(refusal.contains("nothing to reopen"), "{refusal}");
 }
 
 #[test]
