@@ -18,4 +18,4 @@ Nothing in it has been reported as durable. When that holder stops it makes a re
 **Tests.** The script of this name, which failed before. export-steps-back-from-rescue shows the record. The check no longer excuses a step back from a rescue.
 
 **Cost.** While a disk can't be taken over, as when its owner has died and etcd is down, an export lacks the last seconds' writes that only an interim rescue has. It says that the disk was in use.
-A host with such a rescue takes up to 10 s longer to stop if the array fails.
+A host with such a rescue doesn't end while the array takes no new file.

@@ -86,7 +86,7 @@ impl FolderArguments {
 
 impl From<ToleranceArguments> for Tolerance {
     fn from(ToleranceArguments { skip_bad_blocks, allow_older }: ToleranceArguments) -> Tolerance {
-        Tolerance { skips_bad_blocks: skip_bad_blocks, allows_older: allow_older }
+        Tolerance { skips_bad_blocks: skip_bad_blocks, allows_older: allow_older, takes_any_rescue: allow_older }
     }
 }
 

@@ -12,14 +12,14 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 /// Each disk has one sector, so a power cut can't tear its entry or touch another's.
 const SLOT_BYTES: usize = 512;
-/// The array has the writes, so guests go on without the copy while this machine's disk hangs.
-const KEPT_WITHIN: Duration = Duration::from_secs(5);
+/// The array has the writes, so guests go on without the copy while this machine's disk takes longer.
+const KEPT_WITHIN: Duration = Duration::from_secs(1);
 
 type Entry = (ClusterId, DiskId, Position);
 
@@ -30,7 +30,7 @@ type Job = (Entry, oneshot::Sender<()>);
 pub struct LocalRecords {
     cluster: ClusterId,
     jobs: mpsc::Sender<Job>,
-    is_hanging: Arc<AtomicBool>,
+    is_slow: Arc<AtomicBool>,
 }
 
 impl LocalRecords {
@@ -53,18 +53,18 @@ impl LocalRecords {
     /// Writes over what earlier daemons have left, so etcd must have that.
     pub fn start(path: PathBuf, cluster: ClusterId) -> io::Result<LocalRecords> {
         let (jobs, queue) = mpsc::channel::<Job>();
-        let records = LocalRecords { cluster, jobs, is_hanging: Arc::default() };
-        let is_hanging = records.is_hanging.clone();
+        let records = LocalRecords { cluster, jobs, is_slow: Arc::default() };
+        let is_slow = records.is_slow.clone();
         let work = move || {
             let (mut slots, mut has_warned) = (Slots { path, file: None, of_disk: HashMap::new() }, false);
             while let Ok(first) = queue.recv() {
                 let (entries, _done): (Vec<_>, Vec<_>) = [first].into_iter().chain(queue.try_iter()).unzip();
-                let kept = slots.put(&entries);
+                let (began, kept) = (Instant::now(), slots.put(&entries));
                 if let (Err(error), false) = (&kept, has_warned) {
                     tracing::warn!(%error, path = %slots.path.display(), "can't note how far this host's disks have come");
                 }
                 has_warned = kept.is_err();
-                is_hanging.store(false, Ordering::Relaxed);
+                is_slow.store(began.elapsed() >= KEPT_WITHIN, Ordering::Relaxed);
             }
         };
         std::thread::Builder::new().name("records".into()).spawn(work)?;
@@ -73,11 +73,11 @@ impl LocalRecords {
 
     /// Ends once the position would outlive a power cut, or this machine's disk has failed to take it.
     pub async fn keep(&self, disk: DiskId, position: Position) {
-        let ((done, is_done), is_hanging) = (oneshot::channel(), self.is_hanging.load(Ordering::Relaxed));
+        let ((done, is_done), is_slow) = (oneshot::channel(), self.is_slow.load(Ordering::Relaxed));
         _ = self.jobs.send(((self.cluster, disk, position), done));
-        if !is_hanging && timeout(KEPT_WITHIN, is_done).await.is_err() {
-            self.is_hanging.store(true, Ordering::Relaxed);
-            tracing::warn!("can't note how far this host's disks have come, since its own disk hangs");
+        if !is_slow && timeout(KEPT_WITHIN, is_done).await.is_err() {
+            self.is_slow.store(true, Ordering::Relaxed);
+            tracing::warn!("this host's own disk is slow, so durable flushes don't wait for their note there");
         }
     }
 }

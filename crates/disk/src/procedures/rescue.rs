@@ -7,10 +7,6 @@ use crate::state::disk::Disk;
 use crate::state::log::to_store;
 use crate::state::mirror::Rescue;
 use blockpool_store::{Epoch, INTERIM_HOLDER, Position};
-use std::time::Duration;
-
-/// Only exports need the record, so an array that fails doesn't keep the host for longer.
-const RECORDED_WITHIN: Duration = Duration::from_secs(10);
 
 /// Seals the log, if the host has it. The task ends with the log.
 pub(crate) fn begin(disk: &Disk, epoch: Epoch) {
@@ -79,13 +75,13 @@ fn is_stopping(disk: &Disk) -> bool {
 /// After an orderly shutdown an export must have every write.
 async fn record_at_stop(disk: Disk, rescue: Position) {
     disk.until(|_| is_stopping(&disk).then_some(())).await;
-    let record = async {
-        let mut backoff = Backoff::default();
-        while blockpool_store::record(&Array::of(&disk), disk.id(), rescue, None).await.is_err() {
-            backoff.wait(&disk.io).await;
-        }
-    };
-    disk.io.within(RECORDED_WITHIN, record).await;
+    let mut backoff = Backoff::default();
+    while let Err(error) = blockpool_store::record(&Array::of(&disk), disk.id(), rescue, None).await {
+        let _shown = disk.state().troubles.show(error.into());
+        // The disk may have been deleted, which ends this task.
+        look(&disk).await.ok();
+        backoff.wait(&disk.io).await;
+    }
     disk.change(|state| state.sealed.get_mut(&rescue.epoch()).map(|sealed| sealed.rescue = Rescue::Done));
 }
 

@@ -38,6 +38,9 @@ scripts! {
     check_calls_busy_disk_damaged, [], Fixed;
     restored_overlay_lacks_its_image, [], Fixed;
     export_mixes_states_across_revert, [], Fixed;
+    restore_drops_interim_rescue, [], Fixed;
+    stop_on_full_array_hides_rescue, [], Fixed;
+    slow_own_disk_stalls_durable_flush, [], Fixed;
     slow_copy_drops_vms_whole_run, [], Fixed;
     restore_stumbles_over_fingerprinting, [], Fixed;
     lost_image_blocks_every_restore, [], Fixed;

@@ -30,6 +30,8 @@ pub struct Tolerance {
     pub skips_bad_blocks: bool,
     /// The latest state that can be opened will do, although the disk is known to have had a later one.
     pub allows_older: bool,
+    /// It ends at an interim rescue too, although a later reader may not.
+    pub takes_any_rescue: bool,
 }
 
 /// What is read of a home volume.
@@ -167,9 +169,9 @@ async fn open_folder(
             head.tenure != Tenure::Deleted || tolerance.allows_older,
             "it has been deleted or released; to take what is left of it, add --allow-older"
         );
-        let mut found = find_state(&storage, &cache, id, &head, drained, reach).await;
+        let mut found = find_state(&storage, &cache, id, &head, drained, reach, tolerance).await;
         if tolerance.allows_older && matches!(found, Err(store::Error::Array(_))) {
-            found = find_state(&Salvage(&storage), &cache, id, &head, drained, reach).await;
+            found = find_state(&Salvage(&storage), &cache, id, &head, drained, reach, tolerance).await;
         }
         // An owner may have gone on, and deleted what was just found. Damage looks the same twice.
         let finding = Some((head.epoch, found.as_ref().map(|(_, lack)| *lack).map_err(Clone::clone)));
@@ -213,10 +215,12 @@ async fn find_state(
     head: &Head,
     witnessed: Option<Position>,
     reach: Reach,
+    tolerance: Tolerance,
 ) -> store::Result<(View, Option<Lack>)> {
     let End { view: end, lost, .. } = store::find_end(io, cache, id, head.epoch, head.base, witnessed).await?;
     let is_rescued = end.position() > head.base && end.position().is_rescue();
-    if lost.is_some() || head.tenure == Tenure::Deleted || is_rescued && store::has_holder_stopped(io, &end).await? {
+    let ends_at_rescue = is_rescued && (tolerance.takes_any_rescue || store::has_holder_stopped(io, &end).await?);
+    if lost.is_some() || head.tenure == Tenure::Deleted || ends_at_rescue {
         return Ok((end, lost.map(Lack::Position)));
     }
     let counted = match store::find_records(io, &end, head.epoch).await? {
@@ -231,6 +235,11 @@ async fn find_state(
         Records::Lost if is_rescued => return Ok((end, None)),
         Records::Lost => return Ok((end, Some(Lack::Records))),
     };
+    if is_rescued && reach == Reach::Content {
+        notice(
+            "the disk is changing hands, and a rescue file may have later writes; to have those, drain or restore it",
+        );
+    }
     // No file shows that a write-back has begun, and only the last checkpoint explains all that it may have written.
     let is_whole_volume = reach == Reach::WholeVolume && end.description().home.is_some() && head.owner().is_some();
     let counted =

@@ -44,7 +44,7 @@ pub async fn restore_disk(operator: &Operator, restore: &Restore) -> Result<()> 
     let (source, cant_restore) = (restore.source(operator), || format!("can't restore {}", restore.name));
     check_name(name)?;
     let disk =
-        source.open(&restore.name, restore.snapshot.as_deref(), restore.tolerance).await.with_context(cant_restore)?;
+        source.open(&restore.name, restore.snapshot.as_deref(), restore.reading()).await.with_context(cant_restore)?;
     check_size(disk.description.size_bytes)?;
     operator.ensure_enough_hosts().await?;
     operator.ensure_is_no_left_out_name(name).await?;
@@ -92,6 +92,11 @@ async fn lacking_backing_image(operator: &Operator, restore: &Restore, disk: &St
 }
 
 impl Restore {
+    /// The new disk may be the last copy of these writes, and no takeover of the old one takes it back.
+    fn reading(&self) -> Tolerance {
+        Tolerance { takes_any_rescue: true, ..self.tolerance }
+    }
+
     fn source<'a>(&'a self, operator: &'a Operator) -> Source<'a> {
         let is_own = operator.folder.as_ref().is_some_and(|array| is_same_folder(array, &self.from.folder));
         Source::Folder(&self.from, is_own.then_some(&operator.etcd))
@@ -126,7 +131,7 @@ async fn copy(
     let description = Description { origin: origin.clone(), home, ..Description::blank(size_bytes) };
     let mut folder = NewFolder::begin(claims.array, claimed.disk_id(), description.clone()).await?;
     let (name, snapshot) = (&restore.name, restore.snapshot.as_deref());
-    let moment = Moment { source, name, snapshot, tolerance: restore.tolerance, bars: operator.bars };
+    let moment = Moment { source, name, snapshot, tolerance: restore.reading(), bars: operator.bars };
     let write = async |blocks: Vec<_>| {
         for (range, block) in blocks {
             folder.write(range, block).await?;
