@@ -5,8 +5,7 @@ The other hosts have the array all along. This breaks P98.
 
 **Cause.** `next_resignation` leaves the logging to a peer only if there is no writer, or a durable flush waits. A write that waits for room is neither. Nor are that disk's writes logged meanwhile.
 
-**Fix.** A write that waits for room counts too. The peer rescues the log, and the owner takes the disk back with empty buffers.
+**Open.** The script of this name shows it.
 
-**Cost.** On such a host a heavy writer stops for a rescue and two takeovers each time that it is slowed. Each rescue is one more header to read until a host with the array writes a checkpoint. Not measured.
-
-**Test.** The script of this name, which failed before.
+Resigning for a write that waits for room made the script succeed, and was taken out again. Each resignation stops reads too. Beside a heavy writer, a cached read then took up to 6.8 s, against P45.
+The peer would have to log without a seal.

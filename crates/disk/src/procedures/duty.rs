@@ -109,8 +109,7 @@ pub(crate) fn next_resignation(disk: &Disk, state: &State) -> Option<Head> {
     let (owner, peers) = (state.serving()?, disk.peers.borrow());
     let head = &owner.head;
     let is_durable = owner.log.is_empty() && owner.marks.iter().all(|it| it.recorded() == it.newest().position());
-    let lacks_room = owner.throttled.is_some() && !owner.log.is_empty();
-    let guest_waits = lacks_room || head.switches.makes_flushes_durable() && state.waiters > 0 && !is_durable;
+    let guest_waits = head.switches.makes_flushes_durable() && state.waiters > 0 && !is_durable;
     let has_heir = disk.path.get() == Path::Lost && head.peers().iter().any(|peer| !peers.is_failing(*peer));
     let keeps_a_peer = state.troubles.look.is_some() && head.peers().iter().any(|peer| peers.is_leaving(*peer));
     let resigns = if state.has_writer() { has_heir && guest_waits } else { has_heir || keeps_a_peer };

@@ -10,7 +10,6 @@ use crate::state::disk::{Disk, State};
 use crate::state::link::Link;
 use crate::state::log::Piece;
 use crate::state::owner::{Base, Owner};
-use crate::state::shared::Path;
 use crate::state::stream::Pending;
 use blockpool_block::{Block, BlockAddr, Standing};
 use blockpool_store::Epoch;
@@ -98,10 +97,6 @@ fn throttle(disk: &Disk, owner: &mut Owner, why: Throttled, was_throttled: bool)
     let lacks_room = why != Throttled::PeerFull || was_throttled && owner.stream.is_idle();
     if lacks_room {
         hurry(disk, owner);
-        // A peer may have to do the logging.
-        if disk.path.get() == Path::Lost {
-            disk.notify();
-        }
     }
 }
 
