@@ -33,7 +33,7 @@ pub struct Asker {
     etcd: Etcd,
     credentials: Credentials,
     roster: Arc<OnceLock<watch::Receiver<Arc<Roster>>>>,
-    /// The hosts that ran at the last [`Sighting::Agreed`].
+    /// The hosts that had a part in the last [`Sighting::Agreed`].
     agreed_with: Arc<Mutex<HashSet<Incarnation>>>,
     runtime: Handle,
 }
@@ -72,20 +72,23 @@ impl Asker {
         others.retain(|other| other.name != self.name);
         others.shuffle(&mut rand::rng());
         others.sort_by_cached_key(|other| !self.is_newcomer(other));
-        let running = others.iter().map(|other| other.member.id).collect();
+        let mut parties: HashSet<_> = others.iter().map(|other| other.member.id).collect();
         let ask = |other: LiveHost| {
+            let id = other.member.id;
             let call = async move {
                 HostClient::connect(other.address, &self.credentials).await.ok()?.sees_visit(visit).await.ok()
             };
-            timeout_at(deadline, call)
+            async move { (id, timeout_at(deadline, call).await) }
         };
         let mut answers = FuturesUnordered::from_iter(others.into_iter().take(ASKED_AT_ONCE).map(ask));
         let mut sights = Vec::new();
-        while let Some(answer) = answers.next().await {
+        while let Some((id, answer)) = answers.next().await {
             match answer.ok().flatten() {
                 Some(Sight::Missing) => return Sighting::Denied,
                 // A start leaves a visit, which settles any dispute.
                 Some(Sight::Confirmed) if roster.is_none() => return Sighting::Confirmed,
+                // Its mount may come back with the array, so it stays a newcomer.
+                Some(Sight::Unknown) => _ = parties.remove(&id),
                 sight => sights.push(sight),
             }
         }
@@ -94,7 +97,7 @@ impl Asker {
         } else if sights.contains(&None) {
             Sighting::Silence
         } else if sights.contains(&Some(Sight::Seen)) {
-            *self.agreed_with() = running;
+            *self.agreed_with() = parties;
             Sighting::Agreed
         } else {
             Sighting::NobodyKnows

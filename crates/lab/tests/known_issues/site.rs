@@ -45,6 +45,8 @@ scripts! {
     restarted_recovery_forgets_paused_daemons, [], Fixed;
     recovery_killed_at_marker_forgets_daemons, [], Fixed;
     passing_read_error_becomes_zeros, [], Fixed;
+    #[ignore = "depends on a race or on the machine's speed"]
+    failing_mount_lets_two_keep_copy, [], Fixed;
     #[ignore = "needs the programs of 0.2.0"]
     upgrade_erases_newer_volume, [], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
