@@ -22,4 +22,5 @@ A model listed the tests that had been eased since 0.2.0 (T), the promises that 
 | C33 | Dead links | Mended in the changelog. The package's docs/ still links outside itself |
 | C12 | Floods lock nobody out | Open: speaking-flood-drops-callers |
 | C13 to C15, C23 | A promise against a known issue | Each has its bug, fixed or in the README |
-| C4, C5, C8, C10, C11, C16, C21, C30 | | Not settled |
+| C8, C21, C30 | The manual or the changelog left out a condition | Mended there |
+| C4, C5, C10, C11, C16 | | Not settled |
