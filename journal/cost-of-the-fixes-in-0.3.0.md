@@ -78,3 +78,16 @@ These figures of the storm model have moved by more than the scoreboard allows. 
 | | Oldest unlogged write, s | 18.7 | 25.4 |
 | `morning-few-ops` | p99 wait, s | 9.39 | 12.8 |
 | `login` | Drain, s | 7.35 | 4.59 |
+
+## The fixes after 01f35fa8
+
+01f35fa8 and bb744153 ran in turn, three times each, with 6 s for each load on disks of 256 MiB.
+
+| Load | 01f35fa8 | bb744153 |
+|---|---|---|
+| Reads, one at a time | 4,197 (4,033 to 4,565) | 4,769 (4,710 to 4,819) |
+| Writes, one at a time | 4,227 (4,068 to 4,329) | 4,334 (4,297 to 4,589) |
+| Writes, 32 at a time | 39,700 (39,100 to 42,300) | 49,100 (45,500 to 50,100) |
+| A write and a durable flush | 455 (419 to 507) | 458 (425 to 522) |
+
+Nothing got slower there. No fix aimed at the gains, and they are not traced. A durable flush now also waits for the host's own disk, which in this lab is the array's too, so a slow one would cost more.
