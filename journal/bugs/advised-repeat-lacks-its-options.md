@@ -8,6 +8,6 @@ That breaks P50.
 
 **Fix.** Claims quote the paths of imports and restores, and every claim records `--reuse-name`. A run with that option still counts as a repeat of one without.
 
-**Cost.** If an earlier version was interrupted with a path that needs quotes, its claim must be cleared with a delete.
+**Cost.** None. At first [an earlier version's claim no longer matched](earlier-versions-import-cannot-be-repeated.md).
 
 **Test.** The script of this name.

@@ -25,7 +25,9 @@ const REUSE_NAME: &str = " --reuse-name";
 
 /// Whether one repeats the other. A run that was refused for its name is repeated with `--reuse-name`.
 pub(super) fn is_same_command(one: &str, other: &str) -> bool {
-    one.trim_end_matches(REUSE_NAME) == other.trim_end_matches(REUSE_NAME)
+    // Earlier versions' claims have no quotes.
+    let bare = |command: &str| command.trim_end_matches(REUSE_NAME).replace(['\'', '"', '\\'], "");
+    bare(one) == bare(other)
 }
 
 /// As it is typed into a shell, in any folder.

@@ -4,6 +4,7 @@ use super::claims::{Settled, busy};
 use super::delete::volume_is_kept;
 use super::{Operator, Overlays, notice, some_of};
 use anyhow::{Context, Result, bail, ensure};
+use blockpool_array::Mishap;
 use blockpool_block::Image;
 use blockpool_cluster::etcd::{Claim, Fate, Name, Named};
 
@@ -49,8 +50,11 @@ impl Operator {
         // An etcd that has gone back may have missed a reset to this image.
         let layered = self.etcd.disks().await?.into_iter().filter(|disk| disk.home.is_none());
         self.ensure_no_folder_needs(&self.try_to_update_records(layered).await, image).await?;
-        // The index goes with the image, and nothing else could show the change.
-        if fate == Fate::Kept && image.index.is_some() && self.array.has(&found.name).await? {
+        // The index goes with the image, and nothing else could show the change. One that has lost its name can't be read.
+        if fate == Fate::Kept
+            && image.index.is_some()
+            && matches!(self.array.mishap(&image.volume).await?, None | Some(Mishap::Shrunk))
+        {
             let way_out = "can't release it; to keep the file as it is now, copy it and delete the image";
             self.ensure_unchanged(image).await.context(way_out)?;
         }

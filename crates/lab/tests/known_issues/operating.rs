@@ -80,4 +80,7 @@ scripts! {
     changed_image_is_released, [], Fixed;
     torn_batch_outlives_delete, [], Fixed;
     advised_repeat_lacks_its_options, [], Fixed;
+    replaced_image_cannot_be_released, [], Fixed;
+    #[ignore = "needs an earlier release"]
+    earlier_versions_import_cannot_be_repeated, [], Fixed;
 }

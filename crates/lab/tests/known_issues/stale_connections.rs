@@ -16,4 +16,5 @@ scripts! {
     interrupted_revert_leaves_old_record, [], Fixed;
     resized_disk_fails_vm_after_etcd_outage, [], Fixed;
     resize_spreads_stale_size, [], Fixed;
+    renamed_qemu_reads_other_content, [Qemu], Fixed;
 }
