@@ -181,4 +181,14 @@ scripts! {
     saved_reader_gets_other_content, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     snapshot_lets_boot_skip_auto_reset, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    early_save_to_file_is_lost, [Namespaces, Qemu], Open("the save has succeeded, and is refused for good");
+    #[ignore = "needs real libvirt"]
+    revert_resumes_on_changed_shared_disk, [Namespaces, Qemu], Open("the memory is resumed on a changed disk");
+    #[ignore = "needs real libvirt"]
+    replug_after_migration_resets_own_disk, [Namespaces, Qemu], Open("has never shut down, but its own disk is reset");
+    #[ignore = "needs real libvirt"]
+    reinserted_cd_gives_errors, [Namespaces, Qemu], Open("the CD that has just been inserted is of no use");
+    #[ignore = "needs real libvirt"]
+    start_after_halting_snapshot_fails, [Namespaces, Qemu], Open("a start from the VM's own definition fails");
 }

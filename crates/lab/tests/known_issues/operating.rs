@@ -81,6 +81,6 @@ scripts! {
     torn_batch_outlives_delete, [], Fixed;
     advised_repeat_lacks_its_options, [], Fixed;
     replaced_image_cannot_be_released, [], Fixed;
-    #[ignore = "needs an earlier release"]
+    #[ignore = "needs the programs of the preview"]
     earlier_versions_import_cannot_be_repeated, [], Fixed;
 }

@@ -7,4 +7,15 @@ scripts! {
     damaged_folder_fills_with_copies, [], Fixed;
     mended_array_is_still_blamed, [Fuse], Fixed;
     returned_etcd_is_still_blamed, [], Fixed;
+    lost_path_keeps_writes_unlogged, [Root, Fuse], Open("although its peer had an idle array");
+    #[ignore = "depends on a race or on the machine's speed"]
+    slowly_arriving_file_is_adopted, [], Open("a file that was still being downloaded is adopted");
+    #[ignore = "depends on a race or on the machine's speed"]
+    reopen_takes_disk_of_lapsed_holders, [Root, Namespaces], Open("a disk whose holders both run is reopened");
+    second_drive_lets_reader_mix, [Qemu], Open("the reader has gone on in the content after the reset");
+    returned_tcp_reader_is_awaited_for_ever, [], Open("has come back and hung up, but the next is refused");
+    #[ignore = "depends on a race or on the machine's speed"]
+    trim_waits_behind_its_batch, [LoopDevices], Open("the trim is never logged");
+    #[ignore = "depends on a race or on the machine's speed"]
+    dead_newcomer_stops_logging, [], Open("a durable flush waits for a dead host that holds nothing");
 }
