@@ -11,3 +11,6 @@ and [reopen-takes-lapsed-hosts-for-stopped](reopen-takes-lapsed-hosts-for-stoppe
 **Wrong guesses.** A short-lived `.nfs` file at a scene's end: a kernel trace of the scenes showed none. A busy export in `nfsctl reset`: 123 resets with files open all worked.
 
 **Test.** The scripts of those two pages. A failed run now also ends with its panics, so that a cut output keeps them.
+
+**The machines were also starved.** At a load of 250 the scenes took four times as long, and eight failed, several because their own etcd didn't answer.
+They ran beside `interrupted_commands`, which fills every core. They now run before the other tests on real processes. No scene or limit has changed.
