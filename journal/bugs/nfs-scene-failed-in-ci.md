@@ -8,7 +8,7 @@ With three machines to a core, that scene failed in 12 of 18 runs.
 **Likely cause.** On a slow machine etcd lets the memberships lapse, and a reopen didn't outlast that: see [reopen-denies-what-it-has-done](reopen-denies-what-it-has-done.md)
 and [reopen-takes-lapsed-hosts-for-stopped](reopen-takes-lapsed-hosts-for-stopped.md). Nothing proves that CI met this one.
 
-**Wrong guesses.** A short-lived `.nfs` file at a scene's end: a kernel trace of the scenes showed none. A busy export in `nfsctl reset`: 123 resets with files open all worked.
+**Wrong guesses.** A short-lived `.nfs` file at a scene's end: a kernel trace of 21 scenes showed only one, for 25 ms in the middle of a scene. A busy export in `nfsctl reset`: 123 resets with files open all worked.
 
 **Test.** The scripts of those two pages. A failed run now also ends with its panics, so that a cut output keeps them.
 
