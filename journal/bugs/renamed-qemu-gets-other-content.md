@@ -1,6 +1,6 @@
 # renamed-qemu-gets-other-content
 
-**Found** by a model that read the code, and shown by two others, one of them as tester tconn. A QEMU that was started with `-name process=` reconnected into a reset disk's new content with no error. libvirt's `set_process_name` gives that option.
+**Found** by a model that read the code, and shown by two others, one of them as a tester. A QEMU that was started with `-name process=` reconnected into a reset disk's new content with no error. libvirt's `set_process_name` gives that option.
 
 **Cause.** The daemon knew a QEMU only by the name of its process.
 
