@@ -12,7 +12,7 @@ has_rescue() { compgen -G "$1/????????????????????????f[0-7]*.header" >/dev/null
 # exported_byte DISK LENGTH: 1 or 2, if an export begins with so many of that
 exported_byte() { local byte; folder_has "$1" 0 "$2" 2; for byte in 1 2; do [ "$(differing "$W/exported" 0 "$2" $byte)" != 0 ] || { echo $byte; return; }; done; return 1; }
 # sample NAME BYTES: random bytes in $W/NAME, which the store keeps as they are
-sample() { head -c "$2" /dev/urandom >"$W/$1"; }
+sample() { random_disk "$2" >"$W/$1"; }
 # holding NAME [FOLDER]: lists the files of the array that have the sample's first block
 holding() { /usr/bin/python3 -c 'import pathlib,sys
 block = open(sys.argv[1], "rb").read(4096)
