@@ -4,18 +4,18 @@ A model listed the tests that had been eased since 0.2.0 (T), the promises that 
 
 | Rows | What | Now |
 |---|---|---|
-| T1 | `a_flushed_disk_whose_creates_…` skips a reopen | With the reopen it fails. That is [reopen-misses-last-flushes](bugs/reopen-misses-last-flushes.md), which is open |
+| T1 | `a_flushed_disk_whose_creates_…` skips a reopen | With the reopen it failed. [reopen-misses-last-flushes](bugs/reopen-misses-last-flushes.md) is now marked as fixed, but the test still skips that reopen |
 | T3 | `a_write_back_that_meets_another_mount_…` carried a folder back | It no longer does. host-logs-into-copy-of-array has the hidden bug |
-| T7, W1, C18 | An export may step back | P7 has its former words. The check excuses only a step back from a rescue, which is [an open bug](bugs/export-steps-back-after-late-rename.md) |
+| T7, W1, C18 | An export may step back | P7 has its former words. The check excuses no step back. export-steps-back-from-stopped-peer is open |
 | T8 | No new VM starts under an old one's name | old-vm-takes-new-token-by-name does that |
 | T10, T11, W7 | A restored etcd need not be refused | P49 demands it again, if the array has noted anything later |
 | T16 | `harm_during_a_power_cut_…` repeats a reopen | It must succeed at once |
 | T17 | `interrupted_commands` removes every stray folder | Only after commands that make something, so a delete that leaves one fails |
 | T33 | A stream's reads have no limit | They have one of 20%. The 15% that was proposed fails, at 16% |
 | T45 | `abandoned-reads-stop-cached-reads` writes its block first | It has its old load |
-| T2, T4 to T6, T9, T12 to T15, T18 to T31 | | Not gone through. Bugs behind T19 and T21 have their own scripts |
+| T2, T4 to T6, T9, T12 to T15, T18 to T31 | | See below |
 | W8 | A destination is answered without peers | Only once those bytes are on the array or a peer has confirmed them. P1 still names the exception |
-| W12, C3 | A delete ignores readers | Open: [delete-ignores-readers](bugs/delete-ignores-readers.md) |
+| W12, C3 | A delete ignores readers | Fixed: [delete-ignores-readers](bugs/delete-ignores-readers.md) |
 | The other W rows | | Not gone through |
 | C1, C6 | The version's number, and the README's claim | Mended |
 | C2, C7, C9, C17, C19, C20, C22, C24 to C29, C31, C32 | The manual or the help described something wrongly | Mended there |
@@ -24,3 +24,33 @@ A model listed the tests that had been eased since 0.2.0 (T), the promises that 
 | C13 to C15, C23 | A promise against a known issue | Each has its bug, fixed or in the README |
 | C8, C21, C30 | The manual or the changelog left out a condition | Mended there |
 | C4, C5, C10, C11, C16 | | Not settled |
+
+## The other eased tests, at 0bd27b4f
+
+Another model read these in the code, and ran nothing. "Fixed" means that a script is marked so.
+
+| Row | What | Now |
+|---|---|---|
+| T2 | Tests step round the tidying of closed disks | **Still eased.** `a_disk_whose_folder_is_old_or_damaged_…` sleeps 15 s, and `damage_at_rest` puts back one file. The guide's test was not read |
+| T4 | The simulator's seeds | **Still eased:** 1,000 seeds, and one find for a planted bug. The check's `racks` does kill whole racks. overtaken-recover-never-ends is fixed |
+| T5 | Five planted bugs left `check/planted-bugs` | **Still eased.** None is back |
+| T6 | `the_export_fills_up` frees more than 8 MiB | It still makes room by deleting its junk disk, whose size was not looked up. idle-disks-garbage-keeps-array-full is fixed. Cleaning an array that is full to the last byte is expected to fail |
+| T9 | Copies of linked clones | **Still eased.** cut-clone-is-taken and clone-on-used-lun copy a whole volume. A tester found that a partial copy from 0.2.0 can't be told from a sound disk |
+| T12 | The check's P1 after a move | **Still too wide.** Every write from before a move is excused, whether or not the disk had its bytes. So the check would not notice if the fix of W8 were undone. destination-is-answered-without-peer guards that |
+| T13 | holed-mirror-beats-owner | **Still eased.** The peer is paused, and not cut off between the writes |
+| T14 | bad-sector-costs-other-blocks | **Still eased.** It has only a layered disk |
+| T15 | workers-strand-a-request | Still deleted. many-clones-outgrow-memory reads 528 clones at once, and crowd-of-guests-is-hung-up-on is fixed |
+| T18 | A deleted name may come back | deleted-disk-comes-back still passes an unreadable name that can be deleted again, and `a_clone_that_was_paused_…` expects its warning. `interrupted_commands` was not read |
+| T19 | Three tests were expected to fail | failed-volume-flush-waits-for-etcd is fixed. The drain's test passes with an easier load, and moving-disk-is-never-drained is fixed. `a_restarted_guest_gets_through_…` is **still expected to fail** |
+| T20 | paused-owner-waits-for-etcd | **Still eased.** It pauses for 7 s, and a test in orphans.rs for 9 |
+| T21 | last-hosts-flag-stops-disk | Its scene is still a full array. The one with room is its control, which CI doesn't play |
+| T22 | `either_of_the_last_two_hosts_…` | **Still eased.** If the owner stays, a reopen is allowed. No test has the name `hosts_outwait_a_short_outage_…` any more, and no successor was traced |
+| T23 | A slow takeover, and a peer beyond its limit | **Still eased.** The takeover need end only once the guest stays. One of 1,500 writes needs an answer until the array is mended, and then all do |
+| T24 | `truthful_lists` | Still 256 MiB, so it reads no list with full buffers |
+| T25 | No drain on a full array | Still so in host-starts-on-full-ext4, `sessions_end_and_begin_…`, `a_full_array_costs_no_session_…` and `work_on_a_full_array`. P28 promises none. The row's other two names are gone |
+| T26 | `etcd_returns_amid_recover` | **Still eased.** Guests need go on only if `recover` is killed after 3 s. P48 now speaks only of a success without `--abandon-hosts`. The check's P48 was not read |
+| T27 | A bad bit in a saved log | No test has that name any more. damaged-rescue-beats-sound-one is fixed. By a tester's report, a bad bit in the only rescue still costs its block |
+| T28 | Two lost headers cost later batches | small-damage-costs-later-batches is fixed. A longer loss still costs them: `a_lost_stretch_of_a_segment_…` now destroys 22 blocks and not 4, and expects that |
+| T29 | The simulator after a rollback | A ruined disk now fails the trial. **The rest stands:** it crashes all hosts, excuses failed requests and lasting troubles, and ends hosts that missed a delete |
+| T30 | drain-awaits-departed-clients | It still demands the writes before a goodbye only of disks that are detached after the peer is back |
+| T31 | Two scenarios in the place of `torture` | Both are there. Their loads and the timing of their kills were not read |

@@ -102,6 +102,50 @@ Three models that wrote none of these changes read them.
 | As strict | Tests and scripts of an old etcd | They remove the array's note of etcd's age, so that they still reach their scene |
 | As strict | stale-copy-migrates-with-own-xml, drain-passes-departed-client, `snapshot_readers`, `revoked_host`, the inventories of identity.rs and `interrupted_commands`, the stand-in virsh | They follow the fixes |
 | Stricter | The check's P7 and P49, `harm_during_a_power_cut_…`, `a_stream_is_written_once`, `interrupted_commands`, abandoned-reads-stop-cached-reads, copied-etcd-serves-old-data, emptied-state-folder-strands-host, recovery-forgets-rollout, lost-image-ruins-whole-plain-clone | |
-| Not read | The check's P7 after a rescue, `a_copy_that_lacks_a_killed_imports_claim_…`, `writing_on_top_of_old_files_…`, `a_copy_with_no_record_…`, `on_files_a_damaged_trace_…`, drained-disk-stays-dirty, idle-disk-needs-reopen | |
 
 forgotten-pair-serves-reopened-disk and long-zeroing-restarts-at-each-move are unchanged, but reach less. The first ends at a new refusal, and the second sees no moves.
+
+A fourth model read what they had left, up to 01f35fa8. It wrote none of it, and ran nothing.
+
+| Verdict | Test | Change |
+|---|---|---|
+| Weaker | `a_copy_with_no_record_…` | A copy that lacks only its records was refused, and must now be exported, with the right bytes. The refusal is demanded only once the headers are gone too |
+| As strict | `a_copy_that_lacks_a_killed_imports_claim_…` | It removes the note of etcd's age. Both assertions stay |
+| As strict | drained-disk-stays-dirty, idle-disk-needs-reopen | The waiting write has one block, and not four equal ones, which went by fingerprint. The final checks stay. It is a changed load, and reading can't show that it still meets the old bugs |
+| As strict | `a_revocation_cuts_a_link_…`, `a_lone_voter_unseats_…`, `hosts/guests.rs`, the simulator's guests | An `await`, and new fields. `is_outdated` is always false in these rigs, so they never play an outdated reader |
+| As strict | `check/strangers.py` | It asks which version the host speaks |
+| As strict | `test_checker.py`: `folder_lacks_a_flushed_write` | It follows the stricter P7, and demands the same verdict |
+| As strict | `is_ended` in `lab.sh` | Another process with the same pid no longer counts |
+| Stricter | The check's P7 after a rescue | It excused every new head, then only a rescue, and now nothing |
+| Stricter | `writing_on_top_of_old_files_…` | An old volume must be reported as just that |
+| Stricter | `on_files_a_damaged_trace_…`, by its helper | It waits for the whole trace, and not for 3 s |
+| Stricter | `a_write_is_on_the_array_in_ten_seconds_…` | It moved to orphans.rs, must pass, and gets 6 s after the death and not 8 |
+| Stricter | The lists in `known_issues/*.rs` | Rows only went from open to fixed. None was removed or newly ignored |
+
+## After 01f35fa8
+
+Up to 0bd27b4f. **The verdicts are model-labelled,** by a model that wrote none of the changes. It only read, so that a script still fails on the unfixed programs is its author's word.
+Findings marked † are testers'. Tests that are new in this range were not compared with their finders' originals, but for those named.
+
+| Verdict | Test | Change |
+|---|---|---|
+| Weaker | failed-start-resets-saved-desktop † | The start now fails before any QEMU runs. The finder's scene is the open failed-qemu-resets-saved-desktop, so the bug as found is not fixed |
+| Weaker | arriving-file-is-adopted-in-place † | The command's flushes are delayed by 0.5 s, which gives the file time to grow. slowly-arriving-file-is-adopted has no such help, and is open |
+| Weaker | neighbour-lets-tcp-reader-mix † | `reconnect-delay` fell from 90 to 10 s. The reader now gets its error only after that delay, so with 90 it would exceed the script's 60 s. The check for mixed content stays |
+| Weaker | export-steps-back-from-rescue † | The peer is stopped in order, where it crashed. One assertion is new. restore-drops-interim-rescue has the crashed peer, but judges a restore and not two exports |
+| Weaker | former-owners-reader-hangs-after-etcd-outage | The handshake had to end while etcd was down, and may now wait. The script can thus pass with no read sent during the outage, which was its scene. The 20 s and the bytes stay. known-reader-waits-for-etcd covers a running VM's disk. Both are ignored in CI |
+| Changed on purpose | export-steps-back-after-late-rename | The first export need no longer have the rescued write, and then the second can't be older. That is the fix, and is P7 to the letter. A drain must now bring the write. With a stopped peer the export still steps back: export-steps-back-from-stopped-peer is open. Both are ignored in CI |
+| Changed on purpose | `a_drained_array_whose_etcd_is_lost_is_upgraded_…` | It asserts a refusal, and adds `--trust-files`. The final check stays. An upgrade that needed no flag now needs one |
+| Open again | lost-path-pins-vm-with-full-buffers | Its fix was undone, and it is expected to fail. A rescue no longer counts as a sign of full buffers |
+| As strict | two-hosts-vouch-for-same-copy | The third host is paused until it is no member, and a guest that hangs in the set-up no longer passes. The final check stays. The short pause is left to `SILENT=1`, which guards nothing †, and which no test sets. It is ignored in CI |
+| As strict | `a_reopen_says_that_the_volume_waits_for_a_fence_…` | A stopped writer and one more write make the fence certain. The last refusal may first name a living host's fence, but every attempt must fail, and the final text stays |
+| As strict | `resetting::a_clone_goes_back_…`, readers-reconnect-to-other-content, restore-takes-another-disks-name | A delete under a reader takes `--force`. The checks stay |
+| As strict | dead-tcp-reader-fails-next-backup | Its set-up moved to readers.sh, with the same 90 s. It stays open |
+| As strict | moved-seat-spoils-join-token | One more wait in its set-up |
+| As strict | `a_boot_from_the_xml_of_a_snapshot_…` | Its wait moved into a function |
+| As strict | `empty_run` in over-tcp.sh | Its reboot spares `.records` and `.tcp-users`. That rests on its author's word that a real host has them in /var/lib |
+| As strict | `lab.sh`, `known_issues/main.rs`, `scripts/parts.sh`, `check/libvirt/build-root` | Failures say more, `is_gone` waits for all threads, and a build takes a lock. Exit codes and the symptom's line are judged as before |
+| Stricter | `check/checker.py`, `check/rig.py` | A step back from a rescue is no longer excused |
+| Stricter | `a_token_outlives_its_daemon_…` | It asserts that a delete under a reader is refused, and then forces it |
+| Stricter | `however_many_volumes_hang_…` | Two more sizes, and from 2 GiB on every thread must be paid for. The two smaller hosts' threads may still take more than is set aside |
+| Stricter | The lists in `known_issues/*.rs` | 17 rows went from open to fixed. None of those at 01f35fa8 was removed or newly ignored. Nine of the 17 were and are ignored in CI |
