@@ -10,7 +10,7 @@ use super::home_locks::HomeLocks;
 use super::mailbox::{Event, Mailbox};
 use super::migrations::Migrations;
 use super::opened::Opened;
-use super::users::{Note, Process, Route, Stage, Users};
+use super::users::{ClientSocket, Note, Process, Route, Stage, Users};
 use blockpool_array::Array;
 use blockpool_block::{DiskId, Incarnation};
 use blockpool_cluster::links::{self, Answer, Caller, Question, Reading, TokenUser};
@@ -42,9 +42,9 @@ pub struct Handshakes {
     pub home_locks: HomeLocks,
     pub users: Users,
     pub migrations: Arc<Migrations>,
-    /// That of the client which this copy serves.
-    pub process: Option<Process>,
-    /// The same, over TCP.
+    /// That of the client which this copy serves, with its end of the connection.
+    pub process: Option<(Process, ClientSocket)>,
+    /// That of a client over TCP.
     pub machine: Option<IpAddr>,
     pub heard: Heard,
     /// Told when an operator asks the host to leave.
@@ -200,7 +200,7 @@ impl Handshakes {
 
     async fn greet_unix_client(mut self, socket: UnixStream, heard: Heard) -> io::Result<()> {
         self.catalog.via = Transport::Unix;
-        self.process = socket.peer_cred()?.pid().and_then(Process::with_pid);
+        self.process = socket.peer_cred()?.pid().and_then(Process::with_pid).zip(Some(ClientSocket::opposite(&socket)));
         self.greet_client(socket, heard).await
     }
 
@@ -244,7 +244,7 @@ impl Handshakes {
         if let Some(home) = opened.home() {
             opened.home_lock = Some(self.home_locks.take(home).await?);
         }
-        let (process, token) = (self.process, opened.access.token());
+        let ((process, socket), token) = (self.process.unzip(), opened.access.token());
         // Nothing would ever show that such a reader of an image has ended.
         if process.is_none() && opened.disk().is_none() {
             return Ok((info, opened));
@@ -256,8 +256,8 @@ impl Handshakes {
         let (home, size_bytes) = (opened.home().cloned(), info.size_bytes);
         let reading = opened.content_read().map(|content| Reading { content, machine: self.machine });
         let route = if self.machine.is_some() { Route::Tcp } else { Route::Unix };
-        let mut note =
-            Note { process, export: name.into(), disk: opened.disk(), token, home, size_bytes, reading, route };
+        let (export, disk, sockets) = (name.into(), opened.disk(), Vec::new());
+        let mut note = Note { process, export, disk, token, home, size_bytes, reading, route, sockets };
         if let Some(earlier) = self.users.outdated_reading(&note) {
             if process.is_none() {
                 let why = format!(
@@ -280,7 +280,7 @@ impl Handshakes {
             let offered = before.max(size_bytes);
             (info.size_bytes, note.size_bytes, *guess) = (offered, offered, offered..=u64::MAX);
         }
-        let visit = Box::pin(self.users.admit(note)).await;
+        let visit = Box::pin(self.users.admit(note, socket.unwrap_or_default())).await;
         opened.visit = Some(visit.map_err(|why| self.catalog.log_refusal(&opened.name, why))?);
         Ok((info, opened))
     }

@@ -8,11 +8,13 @@ mod lasting;
 mod libvirt;
 mod notebook;
 mod process;
+mod socket;
 mod unnoted;
 mod vm_readings;
 
 pub use notebook::{Note, Route};
 pub use process::Process;
+pub use socket::ClientSocket;
 pub use unnoted::presume;
 
 use blockpool_block::{DiskId, Map, Token, Volume};
@@ -36,14 +38,54 @@ struct State {
     users: Map<u64, User>,
 }
 
+#[derive(Clone)]
 struct User {
     note: Note,
     visits: usize,
     /// A daemon or the network has ended one of its connections, and it has not hung up since. So it may come back.
     is_awaited: bool,
+    /// Those of its note's sockets that have no visit. A hang-up speaks only for its own drive, and not for these.
+    cut_off: Vec<ClientSocket>,
+    /// Those that it had when this daemon started. None once this daemon has cut it off too.
+    nodes: Option<libvirt::Nodes>,
 }
 
 impl User {
+    fn left_by_earlier_daemon(note: Note) -> User {
+        let nodes = note.reading.and(note.process).and_then(|process| libvirt::nodes_of(process, &note.export));
+        User { visits: 0, is_awaited: true, cut_off: note.sockets.clone(), nodes, note }
+    }
+
+    fn is_unplugged(&self) -> bool {
+        let reader = self.note.reading.and(self.note.process);
+        reader.is_some_and(|process| libvirt::has_closed(process, &self.note.export, self.nodes.as_ref()))
+    }
+
+    /// False if each of its drives is known to have its socket still.
+    fn may_be_reconnecting(&self) -> bool {
+        self.note.sockets.is_empty() || !self.note.sockets.iter().all(|it| it.is_open())
+    }
+
+    /// The new socket takes the place of one that was cut off and has been closed. Gives that one.
+    fn add_socket(&mut self, socket: ClientSocket, closed: &[ClientSocket]) -> Option<ClientSocket> {
+        let replaced = closed.iter().find_map(|it| take(&mut self.cut_off, *it));
+        replaced.and_then(|it| take(&mut self.note.sockets, it));
+        self.note.sockets.push(socket);
+        replaced
+    }
+
+    fn end_socket(&mut self, socket: ClientSocket, replaced: Option<ClientSocket>, stage: Stage) {
+        let cut_off = match stage {
+            Stage::Handshake => replaced,
+            Stage::Departed => None,
+            Stage::Connected | Stage::Closed | Stage::Broken => Some(socket),
+        };
+        take(&mut self.note.sockets, socket);
+        self.note.sockets.extend(cut_off);
+        self.cut_off.extend(cut_off);
+        self.is_awaited |= !self.cut_off.is_empty();
+    }
+
     /// It stands for every reader of that export on a machine.
     fn is_unseen_reader(&self) -> bool {
         self.note.process.is_none() && self.note.reading.is_some()
@@ -54,6 +96,10 @@ impl User {
 pub struct Visit {
     users: Users,
     number: u64,
+    /// If the note lists it.
+    socket: Option<ClientSocket>,
+    /// The one that it is taken to follow.
+    replaced: Option<ClientSocket>,
     pub stage: Stage,
 }
 
@@ -100,22 +146,27 @@ impl Users {
         notes.iter().for_each(|(_, note)| vm_readings.enter(note));
         let (lasting, copies) = LastingNotes::open(socket)?;
         // A note of this boot replaces its copy.
-        let users =
-            copies.into_iter().chain(notes).map(|(number, note)| (number, User { note, visits: 0, is_awaited: true }));
+        let users = copies.into_iter().chain(notes).map(|(number, note)| (number, User::left_by_earlier_daemon(note)));
         Ok(Users { state: Arc::new(Mutex::new(State { notebook, lasting, users: users.collect() })), vm_readings })
     }
 
     /// The note is in its file when this returns. A process that comes back by a name is refused if that has come to mean
     /// another token, since its memory doesn't fit the disk any more.
-    pub async fn admit(&self, note: Note) -> Result<Visit, String> {
+    pub async fn admit(&self, mut note: Note, socket: ClientSocket) -> Result<Visit, String> {
         self.vm_readings.enter(&note);
-        let (number, written) = {
+        let socket = note.reading.and(note.process).is_some_and(Process::reconnects_unasked).then_some(socket);
+        let of_process = self.copies(|it| socket.is_some() && it.note.process == note.process);
+        let closed = Vec::from_iter(of_process.into_iter().flat_map(|it| it.cut_off).filter(|it| !it.is_open()));
+        let (number, replaced, written) = {
             let mut state = self.state();
             let number = state.enter(&note)?;
+            let user = state.users.get_mut(&number).expect("it has just been entered");
+            let replaced = socket.and_then(|socket| user.add_socket(socket, &closed));
+            note.sockets = user.note.sockets.clone();
             state.lasting.put(number, &note);
-            (number, state.notebook.put(number, note))
+            (number, replaced, state.notebook.put(number, note))
         };
-        let visit = Visit { users: self.clone(), number, stage: Stage::Handshake };
+        let visit = Visit { users: self.clone(), number, socket, replaced, stage: Stage::Handshake };
         _ = written.await;
         Ok(visit)
     }
@@ -140,17 +191,18 @@ impl Users {
             (it.process, &it.export) == (note.process, &note.export)
                 && it.reading.is_some_and(|then| then.machine == now.machine && (it.disk, then) != (note.disk, now))
         };
-        let earlier = self.state().users.values().find(|it| it.is_awaited && differs(&it.note))?.note.clone();
-        if is_unplugged(&earlier) {
-            self.state().forget(|it| differs(&it.note));
-            return None;
+        let awaited = self.copies(|it| it.is_awaited && differs(&it.note));
+        let (unplugged, rest): (Vec<_>, Vec<_>) = awaited.into_iter().partition(User::is_unplugged);
+        for User { note: gone, .. } in unplugged {
+            self.state().forget(|it| differs(&it.note) && (it.note.disk, it.note.reading) == (gone.disk, gone.reading));
         }
+        let earlier = rest.into_iter().find(User::may_be_reconnecting)?.note;
         note.process.is_none_or(Process::reconnects_unasked).then_some(earlier)
     }
 
     /// For a client whose connection an earlier daemon may have ended.
     pub async fn await_return(&self, note: Note) {
-        if let Ok(mut visit) = self.admit(note).await {
+        if let Ok(mut visit) = self.admit(note, ClientSocket::default()).await {
             visit.stage = Stage::Connected;
         }
     }
@@ -227,14 +279,16 @@ impl Users {
         self.state().users.values().filter(|it| it.is_awaited).filter_map(of).collect()
     }
 
-    /// Leaves out those that are known to have gone. The driver takes the lock too, so no process is looked at under it.
+    /// Leaves out those that are known to have gone.
     fn living(&self, is_meant: impl Fn(&User) -> bool) -> Vec<Note> {
-        let meant = Vec::from_iter(
-            self.state().users.values().filter(|it| is_meant(it)).map(|it| (it.note.clone(), it.visits)),
-        );
         let has_gone =
-            |note: &Note, visits| note.process.is_some_and(Process::has_ended) || visits == 0 && is_unplugged(note);
-        meant.into_iter().filter(|(note, visits)| !has_gone(note, *visits)).map(|(note, _)| note).collect()
+            |it: &User| it.note.process.is_some_and(Process::has_ended) || it.visits == 0 && it.is_unplugged();
+        self.copies(is_meant).into_iter().filter(|it| !has_gone(it)).map(|it| it.note).collect()
+    }
+
+    /// The driver takes the lock too, so no process is looked at under it.
+    fn copies(&self, is_meant: impl Fn(&User) -> bool) -> Vec<User> {
+        self.state().users.values().filter(|it| is_meant(it)).cloned().collect()
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -242,8 +296,9 @@ impl Users {
     }
 }
 
-fn is_unplugged(note: &Note) -> bool {
-    note.reading.is_some() && note.process.is_some_and(|process| libvirt::has_closed(process, &note.export))
+/// Only one, since those that the kernel doesn't show are all equal.
+fn take(sockets: &mut Vec<ClientSocket>, socket: ClientSocket) -> Option<ClientSocket> {
+    sockets.iter().position(|it| *it == socket).map(|place| sockets.remove(place))
 }
 
 impl State {
@@ -271,8 +326,10 @@ impl State {
             });
         }
         let number = known.unwrap_or_else(rand::random);
-        let user =
-            self.users.entry(number).or_insert_with(|| User { note: note.clone(), visits: 0, is_awaited: false });
+        let user = self.users.entry(number).or_insert_with(|| {
+            let note = Note { sockets: Vec::new(), ..note.clone() };
+            User { note, visits: 0, is_awaited: false, cut_off: Vec::new(), nodes: None }
+        });
         (user.visits, user.note.size_bytes) = (user.visits + 1, note.size_bytes);
         Ok(number)
     }
@@ -293,18 +350,21 @@ impl Drop for Visit {
         user.visits -= 1;
         match self.stage {
             Stage::Handshake => {}
-            Stage::Connected if user.note.route == Route::Unix => user.is_awaited = true,
+            Stage::Connected if user.note.route == Route::Unix => (user.is_awaited, user.nodes) = (true, None),
             Stage::Connected => (user.is_awaited, user.note.route) = (true, Route::Tcp),
             // Another program on that machine may be the one that is awaited.
             Stage::Departed | Stage::Closed if user.is_unseen_reader() => {}
             Stage::Departed => user.is_awaited = false,
             Stage::Closed | Stage::Broken => (user.is_awaited, user.note.route) = (true, Route::Lost),
         }
+        if let Some(socket) = self.socket {
+            user.end_socket(socket, self.replaced, self.stage);
+        }
         if user.visits == 0 && !user.is_awaited {
             state.lasting.remove(self.number, &user.note);
             state.users.remove(&self.number);
             state.notebook.remove(self.number);
-        } else if user.visits == 0 && user.note.route == Route::Lost {
+        } else if self.socket.is_some() || user.visits == 0 && user.note.route == Route::Lost {
             drop(state.notebook.put(self.number, user.note.clone()));
         }
     }

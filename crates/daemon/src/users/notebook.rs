@@ -1,6 +1,7 @@
 //! The notes' files, in a folder beside the NBD socket. They outlive the daemon, and like the VMs they end with a reboot.
 
 use super::process::Process;
+use super::socket::ClientSocket;
 use blockpool_block::{DiskId, Token, Volume};
 use blockpool_cluster::links::{Reader, Reading};
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,9 @@ pub struct Note {
     pub reading: Option<Reading>,
     #[serde(default)]
     pub route: Route,
+    /// For a reader that reconnects unasked: one for each of its drives, whether that is connected or has been cut off.
+    #[serde(default)]
+    pub sockets: Vec<ClientSocket>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -40,6 +40,7 @@ fn notes_of(disk: &DiskRecord, all: &Attachments, host: HostId, qemus: &[(Proces
             size_bytes: 0,
             reading: None,
             route: Route::default(),
+            sockets: Vec::new(),
         }));
     }
     notes

@@ -188,7 +188,7 @@ scripts! {
     #[ignore = "needs real libvirt"]
     replug_after_migration_resets_own_disk, [Namespaces, Qemu], Open("has never shut down, but its own disk is reset");
     #[ignore = "needs real libvirt"]
-    reinserted_cd_gives_errors, [Namespaces, Qemu], Open("the CD that has just been inserted is of no use");
+    reinserted_cd_gives_errors, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     start_after_halting_snapshot_fails, [Namespaces, Qemu], Open("a start from the VM's own definition fails");
 }

@@ -12,7 +12,8 @@ scripts! {
     slowly_arriving_file_is_adopted, [], Open("a file that was still being downloaded is adopted");
     #[ignore = "depends on a race or on the machine's speed"]
     reopen_takes_disk_of_lapsed_holders, [Root, Namespaces], Open("a disk whose holders both run is reopened");
-    second_drive_lets_reader_mix, [Qemu], Open("the reader has gone on in the content after the reset");
+    second_drive_lets_reader_mix, [Qemu], Fixed;
+    later_drive_lets_reader_mix, [Qemu], Fixed;
     returned_tcp_reader_is_awaited_for_ever, [], Open("has come back and hung up, but the next is refused");
     #[ignore = "depends on a race or on the machine's speed"]
     trim_waits_behind_its_batch, [LoopDevices], Open("the trim is never logged");
