@@ -6,7 +6,7 @@ A new program opens a disk after its reset, while etcd is down, and is let in. I
 **Cause.** A host that holds nothing of the disk isn't told of the reset. Without etcd, `find_disk` lets the client in by the head that it remembers.
 The connection's premise is that head's `content_since`, so the present head breaks it for good, although nothing was answered yet.
 
-**Fix.** That of [reader-is-offered-stale-size](reader-is-offered-stale-size.md): the handshake waits for the disk's true head.
+**Fix.** That of [reader-is-offered-stale-size](reader-is-offered-stale-size.md): the handshake goes by the array's head, and not by the one that it remembers.
 Binding the connection at its first answer was rejected, since the reader's note must name its content, and its size may have changed too.
 
 **Test.** The script of this name.

@@ -9,4 +9,4 @@ The first fix also held up readers of a running VM's disk, on a host that had fo
 
 **Tests.** The script of this name, and known-reader-waits-for-etcd.
 
-**Cost.** If etcd stays down for 30 s, a reader of a disk without an owner is refused. It used to connect and hang.
+**Cost.** At first a reader of a disk without an owner was refused if etcd stayed down for 30 s. [That was mended](closed-disks-reader-is-refused-without-etcd.md).

@@ -199,11 +199,12 @@ impl Catalog {
         asked: &str,
         no_etcd: Option<EtcdError>,
     ) -> Result<(ExportInfo, Opened), Refusal> {
-        let mut look_up = std::pin::pin!(self.mailbox.command(record.id, Command::LookUp));
-        let mut answer = timeout(DESCRIBE_WITHIN, &mut look_up).await.ok();
         let snapshot = asked.strip_prefix(&*record.name).and_then(|rest| rest.strip_prefix('/'));
-        // No head shows the snapshots. A resize tells only the hosts of attachments, so a reader's size needs etcd.
+        // No head shows the snapshots. A resize tells only the hosts of attachments, so a reader's record may be old.
         let may_guess = snapshot.is_none() && (no_etcd.is_none() || asked.contains('@'));
+        let question = if snapshot.is_none() && !may_guess { Command::Guess } else { Command::LookUp };
+        let mut look_up = std::pin::pin!(self.mailbox.command(record.id, question));
+        let mut answer = timeout(DESCRIBE_WITHIN, &mut look_up).await.ok();
         let silent = if no_etcd.is_some() { "etcd" } else { "the array" };
         if may_guess && !matches!(answer, Some(Some(Ok(_) | Err(CommandError::Deleted)))) {
             let witnessed = match no_etcd {
@@ -233,13 +234,21 @@ impl Catalog {
                 if let Some(snapshot) = snapshot {
                     return self.open_snapshot(&record, head, description, snapshot).map_err(Refusal::Final);
                 }
-                let (size_bytes, origin) = (description.size_bytes, description.origin);
-                if size_bytes != record.size_bytes {
+                if description.size_bytes != record.size_bytes {
                     self.check_record(record.clone());
                 }
-                let record = DiskRecord { size_bytes, origin, home: description.home.map(|it| it.volume), ..record };
+                let record = as_described(record, description);
                 self.remember_disk(record.clone(), Some(head.clone()));
                 self.open_disk(&record, head, asked).map_err(Refusal::Final)
+            }
+            Some(Ok(Outcome::Guessed { known, content_since, description })) => {
+                let record = as_described(record, description);
+                let (info, mut opened) = self.open_disk(&record, known, asked).map_err(Refusal::Final)?;
+                if let Export::Disk(export) = &mut opened.export {
+                    export.guessed_size = Some(info.size_bytes..=info.size_bytes);
+                    export.guessed_content = Some(content_since);
+                }
+                Ok((info, opened))
             }
             Some(Err(CommandError::Deleted)) => Err(Refusal::Final(unknown(&record.name))),
             Some(Err(error)) => Err(Refusal::ForNow(format!("disk {} waits: {error}", record.name))),
@@ -275,6 +284,7 @@ impl Catalog {
             snapshot: Some(position),
             guessed_size: None,
             is_outdated: false,
+            guessed_content: None,
         };
         let volumes = origin.iter().map(|image| image.volume.clone()).collect();
         let opened = self.for_reading(name.clone(), Export::Disk(Box::new(export)), volumes);
@@ -305,6 +315,7 @@ impl Catalog {
             snapshot: None,
             guessed_size: None,
             is_outdated: false,
+            guessed_content: None,
         }));
         Ok((info, Opened { access, ..self.for_reading(name, export, volumes) }))
     }
@@ -402,6 +413,10 @@ impl From<EtcdError> for Refusal {
             _ => Refusal::Final(error.to_string()),
         }
     }
+}
+
+fn as_described(record: DiskRecord, Description { size_bytes, origin, home, .. }: Description) -> DiskRecord {
+    DiskRecord { size_bytes, origin, home: home.map(|it| it.volume), ..record }
 }
 
 fn newest(heads: [Option<Head>; 2]) -> Option<Head> {

@@ -51,7 +51,8 @@ impl Opened {
     pub fn content_read(&self) -> Option<Content> {
         (self.access == Access::ReadOnly).then(|| match &self.export {
             Export::Disk(export) => {
-                export.snapshot.map_or(Content::Since(export.head.content_since), Content::Snapshot)
+                let since = export.guessed_content.unwrap_or(export.head.content_since);
+                export.snapshot.map_or(Content::Since(since), Content::Snapshot)
             }
             Export::Image(image) => Content::Image(image.id),
         })

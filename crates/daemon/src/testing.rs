@@ -28,6 +28,7 @@ pub fn negotiated(disk: u64, access: Access, via: Transport) -> Negotiated<Opene
         snapshot: None,
         guessed_size: None,
         is_outdated: false,
+        guessed_content: None,
     };
     let (export, volumes) = (Export::Disk(Box::new(export)), Vec::new());
     let export = Opened {

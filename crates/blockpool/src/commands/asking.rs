@@ -318,7 +318,7 @@ impl Errand<'_> {
 
 fn verb(command: &Command) -> &'static str {
     match command {
-        Command::LookUp | Command::Survey | Command::Learn(_) => "look at",
+        Command::LookUp | Command::Guess | Command::Survey | Command::Learn(_) => "look at",
         Command::Create(_) => "create",
         Command::ChangeAttachments { .. } => "change the attachments of",
         Command::Switch { .. } | Command::Alter { .. } => "change",

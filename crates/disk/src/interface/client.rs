@@ -31,6 +31,9 @@ pub struct Export {
     /// The client was told a size that didn't come from the disk's description. It gets no answer until the true size is
     /// known, and only failures unless that is among these (D16).
     pub guessed_size: Option<RangeInclusive<u64>>,
+    /// The [`Head::content_since`] of an [`crate::Outcome::Guessed`], which may be later than that of `head`. It is checked
+    /// with the size.
+    pub guessed_content: Option<u32>,
     /// The client has come back, and the name has since come to mean other content. It gets only failures (D16).
     pub is_outdated: bool,
 }

@@ -44,6 +44,9 @@ pub enum Command {
     MakeRoom,
     /// Gives `Done` once the host has taken in this head, which etcd has had. It needs neither etcd nor the array.
     Learn(Box<Head>),
+    /// Like `LookUp`. While that would wait for etcd, it gives `Guessed` if the array answers and has a head that is closed
+    /// or whose owner answers.
+    Guess,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +55,12 @@ pub enum Outcome {
     Done(Head),
     Found(Head, Description),
     Prospect(Box<Prospect>),
+    /// By the array's head, which etcd may yet contradict. `known` is the newest that this host knows etcd to have had.
+    Guessed {
+        known: Head,
+        content_since: u32,
+        description: Description,
+    },
 }
 
 /// The state that a reopen would give a disk.

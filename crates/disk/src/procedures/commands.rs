@@ -5,7 +5,7 @@ use super::ask::{REPEAT_AFTER, ask, ask_patiently};
 use super::logging::replaces_content;
 use super::queries::{confirm_ownership, query};
 use super::steward::order;
-use super::witness::{look, raise};
+use super::witness::{look, raise, read_head};
 use super::{home, reopen, tidy};
 use crate::interface::command::{Command, CommandError, Outcome, Trouble};
 use crate::interface::head::{Head, MarkChange, Tenure};
@@ -35,7 +35,8 @@ type Result<T> = std::result::Result<T, CommandError>;
 
 pub(crate) async fn run(disk: &Disk, command: Command) -> Result<Outcome> {
     let head = match command {
-        Command::LookUp => return describe(disk).await.map(|(head, description)| Outcome::Found(head, description)),
+        Command::LookUp => return look_up(disk).await,
+        Command::Guess => return race(look_up(disk), Box::pin(keep_guessing(disk))).await,
         Command::Survey => return Ok(Outcome::Prospect(Box::new(reopen::survey(disk).await?.0))),
         Command::Create(description) => create(disk, description).await,
         Command::ChangeAttachments { change, marks, seen } => change_attachments(disk, change, marks, seen).await,
@@ -75,6 +76,39 @@ pub(crate) async fn insist(disk: &Disk, aim: Aim) -> Result<Head> {
         }
         backoff.wait(&disk.io).await;
     }
+}
+
+async fn look_up(disk: &Disk) -> Result<Outcome> {
+    describe(disk).await.map(|(head, description)| Outcome::Found(head, description))
+}
+
+async fn keep_guessing(disk: &Disk) -> Result<Outcome> {
+    loop {
+        // An owner answers a look-up sooner.
+        disk.io.sleep(REPEAT_AFTER).await;
+        if let Some(guessed) = guess(disk).await {
+            return Ok(guessed);
+        }
+    }
+}
+
+/// The host learns nothing from that head, since etcd may not have had it (S7).
+async fn guess(disk: &Disk) -> Option<Outcome> {
+    let head = read_head(disk).await.ok()?;
+    let description = match head.tenure {
+        Tenure::Closed => {
+            View::open(&Array::of(disk), &disk.pages, disk.id(), head.base).await.ok()?.description().clone()
+        }
+        Tenure::Open { owner, .. } if owner != disk.io.me => {
+            match ask_patiently(disk, owner, head.epoch, Question::Query(Query::Describe)).await? {
+                Answer::Found(Finding::Description(description)) => *description,
+                _ => return None,
+            }
+        }
+        Tenure::Open { .. } | Tenure::Deleted => return None,
+    };
+    let known = disk.state().head().filter(|known| !known.supersedes(head.epoch))?.clone();
+    Some(Outcome::Guessed { known, content_since: head.content_since, description })
 }
 
 async fn describe(disk: &Disk) -> Result<(Head, Description)> {

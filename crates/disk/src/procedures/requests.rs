@@ -25,7 +25,8 @@ pub(crate) struct ImageRead {
 }
 
 pub(crate) fn connect(disk: &Disk, id: ConnectionId, export: Export) {
-    let Export { head, token, snapshot, guessed_size, is_outdated, .. } = export;
+    let Export { head, token, snapshot, guessed_size, guessed_content, is_outdated, .. } = export;
+    let content_since = guessed_content.unwrap_or(head.content_since);
     disk.learn(&head);
     disk.change(|state| {
         let attachments = state.head().expect("a head has just been learnt").attachments;
@@ -53,23 +54,26 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, export: Export) {
             .filter(|_| !is_outdated)
             .map(|position| SnapshotReader { position, views: Default::default() }.into());
         let (writes, ranges, tasks) = Default::default();
-        let premise = if is_outdated || state.head().is_some_and(|newest| newest.content_since > head.content_since) {
+        let premise = if is_outdated || state.head().is_some_and(|newest| newest.content_since > content_since) {
             Premise::Broken
         } else {
-            Premise::Holds { content_since: head.content_since, is_size_known: guessed_size.is_none() }
+            Premise::Holds { content_since, is_size_known: guessed_size.is_none() }
         };
         let mut connection =
             Connection { access, premise, has_departed: false, writes, written_to: 0, ranges, tasks, snapshot };
         if let Some(sizes) = guessed_size {
-            connection.tasks.insert(disk.io.serial(), disk.io.spawn(check_size(disk.clone(), id, sizes)));
+            connection
+                .tasks
+                .insert(disk.io.serial(), disk.io.spawn(check_guess(disk.clone(), id, sizes, guessed_content)));
         }
         state.connections.insert(id, connection);
     });
 }
 
-async fn check_size(disk: Disk, id: ConnectionId, sizes: RangeInclusive<u64>) {
+async fn check_guess(disk: Disk, id: ConnectionId, sizes: RangeInclusive<u64>, content_since: Option<u32>) {
     let found = query(&disk, &Query::Describe).await;
-    let fits = matches!(found, Some((_, Finding::Description(it))) if sizes.contains(&it.size_bytes));
+    let fits = matches!(found, Some((head, Finding::Description(it)))
+        if sizes.contains(&it.size_bytes) && content_since.is_none_or(|since| since == head.content_since));
     disk.change(|state| {
         let Some(connection) = state.connections.get_mut(&id) else { return };
         match &mut connection.premise {

@@ -113,6 +113,7 @@ impl Rig {
             snapshot: None,
             guessed_size: Some(size_bytes..=size_bytes),
             is_outdated: false,
+            guessed_content: None,
         };
         self.give(host, self.now, move |disks| disks.handle_connect(connection, export));
         Client { host, connection }
@@ -126,6 +127,7 @@ impl Rig {
             snapshot: None,
             guessed_size: None,
             is_outdated: false,
+            guessed_content: None,
         };
         self.give(host, self.now, move |disks| disks.handle_connect(connection, export));
     }

@@ -342,6 +342,7 @@ impl<A> Site<A> {
             snapshot: None,
             guessed_size: None,
             is_outdated: false,
+            guessed_content: None,
         };
         self.tell(to, Input::Connect { connection, export: Export::Disk(Box::new(export)) });
     }

@@ -57,6 +57,7 @@ impl World {
             snapshot: None,
             guessed_size: None,
             is_outdated: false,
+            guessed_content: None,
         };
         self.process(host)?;
         let connection = ConnectionId(self.serial());
