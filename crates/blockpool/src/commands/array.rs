@@ -88,6 +88,11 @@ async fn put_marker_back_amid(Succession { old, new }: Succession, array: &Array
         array.write_marker(new, None).await?;
     } else if !Notices::new(array.clone(), old).calls().await?.is_empty() {
         array.write_marker(old, None).await?;
+    } else {
+        bail!(
+            "etcd has an unfinished `blockpool recover`, and this folder has no trace of it; check the mount, or if all \
+             of .blockpool is lost, empty etcd once more as docs/recovery.md says, and run this again"
+        );
     }
     Ok(())
 }

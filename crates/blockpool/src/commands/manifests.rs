@@ -1,4 +1,4 @@
-//! Keeping a sound manifest on the array for each disk.
+//! Keeping a sound manifest on the array for each disk and image.
 
 use super::{Operator, first_failure, notice};
 use anyhow::{Context, Result, bail};
@@ -16,31 +16,34 @@ const MENDS_IN_FLIGHT: usize = 64;
 const MEND_WITHIN: Duration = Duration::from_secs(60);
 
 impl Operator {
-    /// Gives a new manifest to each disk whose newest is lost, damaged or not as its record. It only warns if it fails.
+    /// Gives a new manifest to each disk or image whose newest is lost, damaged or not as its record. It only warns if
+    /// it fails.
     pub async fn mend_manifests(&self) {
         let mended = timeout(MEND_WITHIN, self.try_to_mend_manifests()).await;
         if let Err(why) = mended.context("the array doesn't answer").and_then(|mended| mended) {
-            eprintln!("blockpool: can't make sure that every disk has a sound manifest: {why:#}");
+            eprintln!("blockpool: can't make sure that every disk and image has a sound manifest: {why:#}");
         }
     }
 
     async fn try_to_mend_manifests(&self) -> Result<()> {
-        let disks = self.etcd.disks().await?;
+        let names = self.etcd.names().await?;
         let listed = BTreeMap::from_iter(manifests::list(&self.array).await?.into_iter().map(|it| (it.volume, it)));
-        let mends = Vec::from_iter(disks.iter().map(|it| self.mend_manifest(it, listed.get(&it.identity()).copied())));
-        first_failure(stream::iter(mends).buffer_unordered(MENDS_IN_FLIGHT).collect().await)
+        let mends = names.iter().map(|it| self.mend_manifest(&it.named, listed.get(&it.named.identity()).copied()));
+        first_failure(stream::iter(Vec::from_iter(mends)).buffer_unordered(MENDS_IN_FLIGHT).collect().await)
     }
 
-    async fn mend_manifest(&self, disk: &DiskRecord, listed: Option<ManifestName>) -> Result<()> {
+    async fn mend_manifest(&self, named: &Named, listed: Option<ManifestName>) -> Result<()> {
         let found = manifests::read(&self.array, Vec::from_iter(listed)).await?.pop();
-        let is_sound = |it: Newest| {
-            Some(it.name) == listed && matches!(it.content, Ok(Manifest::Disk(it)) if describes(&it, disk))
+        let found = found.filter(|it| Some(it.name) == listed).and_then(|it| it.content.ok());
+        let what = match (named, found) {
+            (Named::Disk(disk), Some(Manifest::Disk(it))) if describes(&it, disk) => return Ok(()),
+            // `image index` gives the manifest its digest before the record, so an image's may well differ.
+            (Named::Image(_), Some(Manifest::Image(_))) | (Named::Claimed(_), _) => return Ok(()),
+            (Named::Disk(disk), _) => format!("disk {}", disk.name),
+            (Named::Image(image), _) => format!("image {}", image.volume),
         };
-        if found.is_some_and(is_sound) {
-            return Ok(());
-        }
-        if self.write_manifest(disk).await? {
-            notice(&format!("the manifest of disk {} was not as its record, and is written again", disk.name));
+        if self.write_manifest(named).await? {
+            notice(&format!("the manifest of {what} was not as its record, and is written again"));
         }
         Ok(())
     }
@@ -54,7 +57,7 @@ impl Operator {
             };
             match self.etcd.name(&disk.name).await?.map(|now| now.named) {
                 Some(Named::Disk(now)) if now.id == disk.id && now.rollout() != saved => {
-                    self.write_manifest(&now).await?
+                    self.write_manifest(&Named::Disk(now)).await?
                 }
                 _ => return Ok(()),
             };
@@ -62,11 +65,15 @@ impl Operator {
     }
 
     /// False if the record or the manifest has changed meanwhile.
-    async fn write_manifest(&self, disk: &DiskRecord) -> Result<bool> {
-        // The number is taken before etcd is asked, so a disk that is removed meanwhile gets no manifest that counts.
-        let name = next_name(&self.array, disk.identity()).await?;
-        let is_named = self.etcd.name(&disk.name).await?.is_some_and(|now| now.named == Named::Disk(disk.clone()));
-        let manifest = Manifest::Disk(DiskRecord { holds: Vec::new(), ..disk.clone() });
+    async fn write_manifest(&self, named: &Named) -> Result<bool> {
+        let manifest = match named.clone() {
+            Named::Disk(disk) => Manifest::Disk(DiskRecord { holds: Vec::new(), ..disk }),
+            Named::Image(image) => Manifest::Image(image),
+            Named::Claimed(_) => return Ok(false),
+        };
+        // The number is taken before etcd is asked, so whatever is removed meanwhile gets no manifest that counts.
+        let name = next_name(&self.array, named.identity()).await?;
+        let is_named = self.etcd.name(manifest.name()).await?.is_some_and(|now| now.named == *named);
         Ok(is_named && manifests::write(&self.array, name, &manifest).await?)
     }
 }

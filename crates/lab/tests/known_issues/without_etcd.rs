@@ -62,5 +62,12 @@ scripts! {
     idle_writer_death_waits_for_etcd, [], Fixed;
     displaced_vm_waits_for_etcd, [], Fixed;
     unknown_vm_waits_for_etcd, [], Fixed;
+    ups_stops_etcd_first, [], Fixed;
+    image_without_manifest_vanishes, [], Fixed;
+    recover_and_init_ask_for_each_other, [], Fixed;
+    #[ignore = "depends on when the peer gives its owner up"]
+    silent_owner_waits_for_etcd, [], Open("its guest waits for etcd");
+    #[ignore = "depends on which daemon stops first"]
+    stopping_holders_wait_for_etcd, [], Open("it waits for etcd");
     unfit_mount_is_accepted, [], Fixed;
 }

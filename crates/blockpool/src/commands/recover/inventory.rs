@@ -4,13 +4,14 @@ use crate::commands::limits::KEPT_NAME_CHARS;
 use crate::commands::volumes::trouble_with;
 use anyhow::{Result, bail, ensure};
 use blockpool_array::manifests::{self, Manifest, ManifestName, Newest, Unreadable};
-use blockpool_array::{Array, Error, path_of_folder};
+use blockpool_array::{Array, Error, identity_link, path_of_folder};
 use blockpool_block::{
     BLOCK_BYTES, Block, DiskId, DiskRecord, Fingerprint, Folder, FolderOp, FolderReply, Image, Map, Volume, VolumeName,
 };
-use blockpool_pool::index::{Layout, Node};
+use blockpool_pool::index::{self, Layout, Node};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -126,6 +127,7 @@ async fn try_to_take(array: &Array) -> Result<Option<Inventory>> {
         }
     }
     inventory.note_what_lacks_a_manifest(&folders(array).await?);
+    inventory.note_images_without_manifests(array).await?;
     Ok(Some(inventory))
 }
 
@@ -187,6 +189,22 @@ async fn folders(array: &Array) -> Result<Vec<Folder>> {
 }
 
 impl Inventory {
+    /// Only its index shows that a file was an image. One that has clones is reported with those.
+    async fn note_images_without_manifests(&mut self, array: &Array) -> Result<()> {
+        let files = BTreeSet::from_iter(array.list_all().await?);
+        let described = files.iter().filter_map(|name| ManifestName::parse(name)).filter(|name| name.number == 0);
+        let cloned = self.disks.iter().filter_map(|disk| disk.origin.as_ref()).map(|image| image.volume.id);
+        let known = BTreeSet::from_iter(described.map(|name| name.volume).chain(cloned));
+        for identity in array.list_identities().await?.into_iter().filter(|identity| !known.contains(identity)) {
+            let (index, _) = index::volume_of(identity);
+            if files.contains(&index) {
+                let link = identity_link(Path::new(""), identity);
+                self.problems.push(format!("no manifest names the image at {}; its file is kept", link.display()));
+            }
+        }
+        Ok(())
+    }
+
     fn note_what_lacks_a_manifest(&mut self, folders: &[Folder]) {
         let named = BTreeSet::from_iter(self.disks.iter().map(|disk| disk.id));
         for folder in folders.iter().filter(|folder| !named.contains(&folder.disk())) {
