@@ -218,8 +218,8 @@ class Checker:
             disk.safe_moments.append((self._line, number))
 
     def _acknowledge(self, answer, request, disk, write, places, history):
-        # A destination that repeats its source's write is answered if the disk has those bytes, as after a rescue (A5).
-        is_repeated = self._moved_at.get(disk.name, 0) > write.number
+        # Until the handover, a destination that repeats its source's write is answered if a rescue has those bytes (A5).
+        is_repeated = answer.get("incoming") and self._moved_at.get(disk.name, 0) > write.number
         if not is_repeated and self._too_few and answer["host"] in self._too_few[0] and min(answer["sent"], write.number) > self._too_few[1]:
             self._add([P.NEEDS_PEERS], f"{answer['host']} acknowledged write {write.number} with too few peers")
         if history is not disk.writes:

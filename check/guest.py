@@ -54,7 +54,7 @@ class Guest:
         self._link, self._former_host, self._ghosts, self._tasks, self._writing = None, None, [], [], {}
         self._lately_written = collections.deque(maxlen=300)
         self._cursor, self._heard, self._waiting, self._is_held = 0, time.monotonic(), 0, False
-        self._handover, self._has_rival = None, False
+        self._incoming, self._handover, self._has_rival = None, None, False
 
     def share_disk_with(self, other):
         """The two take the disk from each other. They never have writes to one cell open at once either."""
@@ -143,7 +143,10 @@ class Guest:
         self._leave()
         self._former_host, self.host, self.attachment = self.host, host, incoming
         if incoming:
-            self._handover = self._manager.end_later("handover", source, HANDOVER_SECONDS)
+            self._incoming, self._handover = incoming, self._manager.end_later("handover", source, HANDOVER_SECONDS)
+
+    def _is_incoming(self, link):
+        return link.attachment is self._incoming and not self._handover.done()
 
     def _restart_elsewhere(self):
         self._leave(keep_token=False)
@@ -314,7 +317,7 @@ class Guest:
                     continue
                 connection = next(link.in_turn) if count else draw.choice(link.connections)
                 answer = connection.ask(command, *extent, data, flags)
-                answer.add_done_callback(_noting_answer(record, number, link.host, connection))
+                answer.add_done_callback(_noting_answer(record, number, link.host, connection, self._is_incoming(link)))
                 result = await self._wait(link, connection, answer)
             if count and not result[0]:
                 self.newest_answered = max(self.newest_answered, number)
@@ -337,12 +340,12 @@ def _notice_revocation(connection, answer):
     return is_revoked
 
 
-def _noting_answer(record, number, host, connection):
+def _noting_answer(record, number, host, connection, incoming=False):
     sent = record.count
 
     def note(answer):
         if not answer.cancelled() and answer.result() and not _notice_revocation(connection, answer):
-            record.add("answer", of=number, host=host, sent=sent, error=answer.result()[0])
+            record.add("answer", of=number, host=host, sent=sent, incoming=incoming, error=answer.result()[0])
 
     return note
 

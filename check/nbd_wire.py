@@ -1,6 +1,7 @@
 """An NBD client that does nothing by itself: no retries, and no checks before it sends."""
 
 import asyncio
+import contextlib
 import itertools
 import struct
 
@@ -56,6 +57,11 @@ class Connection:
         self._writer.transport.abort()
         while self._open:
             self._answer(next(iter(self._open)), None)
+
+    async def wait_closed(self):
+        """After `close`, the socket stays open until the event loop runs."""
+        with contextlib.suppress(OSError):
+            await self._writer.wait_closed()
 
     def _answer(self, cookie, result):
         request = self._open.pop(cookie, None)

@@ -44,8 +44,9 @@ class Qemu:
         connect: Any = wire.Connection.open
         return cls(node, await connect(node.rig.lab.sockets[node.host], f"pool.{VOLUME}@pve"))
 
-    def stop(self) -> None:
+    async def stop(self) -> None:
         self.connection.close()
+        await self.connection.wait_closed()
         self.lock.close()
         self.node.call("deactivate", VOLUME)
 
@@ -78,16 +79,14 @@ async def migrate_around(rig: Any, faults: Faults, rounds: int) -> None:
             for stray in "activate", "deactivate":
                 rig.lab.attempt(*vm.node.words(stray, VOLUME), limit=3)
             if turn % 3 == 1:
-                target.stop()
+                await target.stop()
             else:
                 vm.node.configuration.rename(target.node.configuration)
-                vm.stop()
+                await vm.stop()
                 vm, content[place] = target, of_target
         rig.settle()
         if vm is target:
             await vm.expect(early, b"", "the target's write is not answered")
         await vm.check(content)
-    vm.stop()
-    # Its socket is closed only once the event loop runs.
-    await asyncio.sleep(0.5)
+    await vm.stop()
     vm.node.call("free", VOLUME)

@@ -119,6 +119,22 @@ def acknowledged_alone(story, is_wrong):
     return {P.NEEDS_PEERS}
 
 
+def repeated_alone_after_a_move(story, is_wrong):
+    story.add("connected", host="source")
+    story.add("too-few-peers", hosts=["source", "h"])
+    number = story.send()
+    story.add("answer", of=number, host="h", sent=story.add("connected", host="h"), incoming=not is_wrong, error=0)
+    return {P.NEEDS_PEERS}
+
+
+def destination_acknowledges_a_new_write_alone(story, is_wrong):
+    story.add("too-few-peers", hosts=["source", "h"])
+    story.add("connected", host="h" if is_wrong else "source")
+    number = story.send()
+    story.add("answer", of=number, host="h", sent=story.add("connected", host="h"), incoming=True, error=0)
+    return {P.NEEDS_PEERS}
+
+
 def request_fails(story, is_wrong):
     story.add("errors", allowed=not is_wrong)
     story.answer(story.send(), error=5)
@@ -304,7 +320,7 @@ STORIES = [tell for tell in list(globals().values()) if getattr(tell, "__code__"
 
 class Test(unittest.TestCase):
     def test_each_violation_is_found_and_its_twin_passes(self):
-        self.assertEqual(len(STORIES), 35)
+        self.assertEqual(len(STORIES), 37)
         for tell in STORIES:
             for is_wrong in [False, True]:
                 with self.subTest(story=tell.__name__, is_wrong=is_wrong):
