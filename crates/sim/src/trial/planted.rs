@@ -52,9 +52,7 @@ fn of_other(bug: block::Bug) -> (Scene, &'static [Verdict]) {
         // It only raises no alarm. The pool's tests plant it.
         LatePieceNotCompared => (Chaos, &[]),
         ClosedSessionWrites | MarkWhileWriting | OwnFenceDoesNotWait | SilenceIsFence => (SharedMount, &[BrokenFence]),
-        // Trials meet it too rarely. The tests of the fencing protocol plant it.
-        OldAnswerCounts => (SharedMount, &[]),
-        UnansweredWriteIsOver | ListedWriteIsOver | RestartIsReboot => (SharedMount, &[BrokenFence]),
+        OldAnswerCounts | UnansweredWriteIsOver | ListedWriteIsOver | RestartIsReboot => (SharedMount, &[BrokenFence]),
         VolumeKnownByName | BareMountIsArray => (Chaos, &[NeverHad]),
     }
 }
