@@ -4,7 +4,7 @@ A model listed the tests that had been eased since 0.2.0 (T), the promises that 
 
 | Rows | What | Now |
 |---|---|---|
-| T1 | `a_flushed_disk_whose_creates_…` skips a reopen | With the reopen it failed. [reopen-misses-last-flushes](bugs/reopen-misses-last-flushes.md) is now marked as fixed, but the test still skips that reopen |
+| T1 | `a_flushed_disk_whose_creates_…` skips a reopen | It reopens every disk again, and passes since the fix of [reopen-misses-last-flushes](bugs/reopen-misses-last-flushes.md) |
 | T3 | `a_write_back_that_meets_another_mount_…` carried a folder back | It no longer does. host-logs-into-copy-of-array has the hidden bug |
 | T7, W1, C18 | An export may step back | P7 has its former words. The check excuses no step back. export-steps-back-from-stopped-peer is open |
 | T8 | No new VM starts under an old one's name | old-vm-takes-new-token-by-name does that |
@@ -25,27 +25,27 @@ A model listed the tests that had been eased since 0.2.0 (T), the promises that 
 | C8, C21, C30 | The manual or the changelog left out a condition | Mended there |
 | C4, C5, C10, C11, C16 | | Not settled |
 
-## The other eased tests, at 0bd27b4f
+## The other eased tests
 
-Another model read these in the code, and ran nothing. "Fixed" means that a script is marked so.
+Another model read these at 0bd27b4f, and ran nothing. A third then ran what the rows T2, T5, T6, T12, T14, T19, T20, T22 and T23 report. "Fixed" means that a script is marked so.
 
 | Row | What | Now |
 |---|---|---|
-| T2 | Tests step round the tidying of closed disks | **Still eased.** `a_disk_whose_folder_is_old_or_damaged_…` sleeps 15 s, and `damage_at_rest` puts back one file. The guide's test was not read |
+| T2 | Tests step round the tidying of closed disks | The bug that they hid has a test, and is open: [tidy-makes-right-copy-old](bugs/tidy-makes-right-copy-old.md). So `a_disk_whose_folder_is_old_or_damaged_…` still sleeps 15 s, and `damage_at_rest` puts back one file. The guide's loop still has no limit |
 | T4 | The simulator's seeds | **Still eased:** 1,000 seeds, and one find for a planted bug. The check's `racks` does kill whole racks. overtaken-recover-never-ends is fixed |
-| T5 | Five planted bugs left `check/planted-bugs` | **Still eased.** None is back |
-| T6 | `the_export_fills_up` frees more than 8 MiB | It still makes room by deleting its junk disk, whose size was not looked up. idle-disks-garbage-keeps-array-full is fixed. Cleaning an array that is full to the last byte is expected to fail |
+| T5 | Five planted bugs left `check/planted-bugs` | `every_planted_bug_is_found` demands all five of the simulator, in CI. Three finds took 8 trials for `RenameBeforeCopy`, 70 for `NoWitness`, 4 for `LeaveEarly`, 128 for `NoReadBack` and 4 for `NeverCloses`. `LeaveEarly` and `NeverCloses` show as a disk that is stuck, and the others as a lost write or an old read. **The check on real processes is still not known to notice them** |
+| T6 | `the_export_fills_up` frees more than 8 MiB | With 8 MiB freed the drain still waits. That has a test in virtual time, and is open: [drain-waits-for-cleaners-reserve](bugs/drain-waits-for-cleaners-reserve.md). The NFS scene frees 512 MiB |
 | T9 | Copies of linked clones | **Still eased.** cut-clone-is-taken and clone-on-used-lun copy a whole volume. A tester found that a partial copy from 0.2.0 can't be told from a sound disk |
-| T12 | The check's P1 after a move | **Still too wide.** Every write from before a move is excused, whether or not the disk had its bytes. So the check would not notice if the fix of W8 were undone. destination-is-answered-without-peer guards that |
+| T12 | The check's P1 after a move | Narrowed to a repeated write that a migration's destination sent before its handover had returned. A restart elsewhere or a forced attach excuses nothing now, and two doctored records show that. **The check still can't see whether a rescue had those bytes,** so it would not notice if the fix of W8 were undone. destination-is-answered-without-peer guards that |
 | T13 | holed-mirror-beats-owner | **Still eased.** The peer is paused, and not cut off between the writes |
-| T14 | bad-sector-costs-other-blocks | **Still eased.** It has only a layered disk |
+| T14 | bad-sector-costs-other-blocks | bad-sector-costs-plain-disks-blocks has a plain disk again, with the same assertion. Its volume's writes fail until the power cut. Without that the bad block could be read in 2 runs of 4 |
 | T15 | workers-strand-a-request | Still deleted. many-clones-outgrow-memory reads 528 clones at once, and crowd-of-guests-is-hung-up-on is fixed |
 | T18 | A deleted name may come back | deleted-disk-comes-back still passes an unreadable name that can be deleted again, and `a_clone_that_was_paused_…` expects its warning. `interrupted_commands` was not read |
-| T19 | Three tests were expected to fail | failed-volume-flush-waits-for-etcd is fixed. The drain's test passes with an easier load, and moving-disk-is-never-drained is fixed. `a_restarted_guest_gets_through_…` is **still expected to fail** |
-| T20 | paused-owner-waits-for-etcd | **Still eased.** It pauses for 7 s, and a test in orphans.rs for 9 |
+| T19 | Three tests were expected to fail | failed-volume-flush-waits-for-etcd is fixed. The drain's test has its former load again, and ends in 27 s, as with longer stays. Its limit is 60 s, since the former 99 stays were 15 s and a drain with no move takes 14. `a_restarted_guest_gets_through_…` is **still expected to fail** |
+| T20 | paused-owner-waits-for-etcd | The script still pauses for 7 s. A pause that outlasts the peer's rescue has a test, and is open: [silent-owner-waits-for-etcd](bugs/silent-owner-waits-for-etcd.md) |
 | T21 | last-hosts-flag-stops-disk | Its scene is still a full array. The one with room is its control, which CI doesn't play |
-| T22 | `either_of_the_last_two_hosts_…` | **Still eased.** If the owner stays, a reopen is allowed. No test has the name `hosts_outwait_a_short_outage_…` any more, and no successor was traced |
-| T23 | A slow takeover, and a peer beyond its limit | **Still eased.** The takeover need end only once the guest stays. One of 1,500 writes needs an answer until the array is mended, and then all do |
+| T22 | `either_of_the_last_two_hosts_…` | It allows no reopen again, and passes. `hosts_outwait_a_short_outage_…` became `nothing_is_lost_and_every_host_ends_…`, which demands no reopen but **still no closed disk** |
+| T23 | A slow takeover, and a peer beyond its limit | `all_writes_are_answered_before_the_only_peers_copy_…` has the second's former scene and assertion, and passes. The takeover's test is **still eased:** it need end only once the guest stays |
 | T24 | `truthful_lists` | Still 256 MiB, so it reads no list with full buffers |
 | T25 | No drain on a full array | Still so in host-starts-on-full-ext4, `sessions_end_and_begin_…`, `a_full_array_costs_no_session_…` and `work_on_a_full_array`. P28 promises none. The row's other two names are gone |
 | T26 | `etcd_returns_amid_recover` | **Still eased.** Guests need go on only if `recover` is killed after 3 s. P48 now speaks only of a success without `--abandon-hosts`. The check's P48 was not read |

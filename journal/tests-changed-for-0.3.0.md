@@ -149,3 +149,17 @@ Findings marked † are testers'. Tests that are new in this range were not comp
 | Stricter | `a_token_outlives_its_daemon_…` | It asserts that a delete under a reader is refused, and then forces it |
 | Stricter | `however_many_volumes_hang_…` | Two more sizes, and from 2 GiB on every thread must be paid for. The two smaller hosts' threads may still take more than is set aside |
 | Stricter | The lists in `known_issues/*.rs` | 17 rows went from open to fixed. None of those at 01f35fa8 was removed or newly ignored. Nine of the 17 were and are ignored in CI |
+
+## Made strict again
+
+A model that wrote none of the easing changed these, and ran each. The rows above describe the tests as they were before. [The older eased tests](eased-tests-and-contradictions.md) have their own page.
+
+| Test | Now |
+|---|---|
+| `a_copy_with_no_record_…` | The former refusal was the bug previews-snapshot-is-called-damaged, so it can't return. Instead each other file is taken away in turn, and the export must be refused or right. One file is exempt: without the last epoch's only log the export is older, but that copy is the same as a sound snapshot from before the epoch's first batch |
+| `a_copy_does_not_get_a_deleted_disk_served` | Its reader surely connects and asks. It stays until a forced delete, and must then get an error or a hang-up, so no time limit decides. A second deleted disk must go at the first delete, with no force |
+| `a_host_without_the_array_…` | As soon as the list says that all is logged, the array's files must have each block. Every export until the record must be one of the two right ones |
+| `a_drain_ends_although_no_owner_stays_…` | Guests leave after 150 ms again, answered or not. The limit is 60 s, and not 99 stays: it takes 172, or 27 s. The load that had replaced it has a test of its own |
+| `every_planted_bug_is_found` | The simulator must find `OldAnswerCounts` again. It does in 3 of 119 trials, and has about 1,000. The unit test stays |
+| The check's `proxmox` | No sleep. A QEMU's socket is closed before its `deactivate`, as with a real one |
+| export-steps-back-from-rescue | export-steps-back-from-crashed-peer has the finder's crash, and compares three exports. It fails on f518cb3a and 3bd29fad |

@@ -5,3 +5,5 @@
 **Cause.** After 10 s the peer seals its copy and saves it as a rescue, since it may have the only one. A sealed disk goes on only under a new head, which etcd must witness.
 
 **Open.** No fix was built. Without the rescue a power cut would lose those writes, and without the witness an array that goes back would go unnoticed.
+
+`an_owner_goes_on_after_a_pause_in_which_its_peer_has_rescued_the_log` in crates/disk/tests/hosts/orphans.rs shows it in virtual time, and is expected to fail too.

@@ -86,3 +86,30 @@ fn hosts_end_without_etcd_on_a_full_array_and_leave_a_disk_that_needs_no_reopen(
     assert!(rig.outlives_power_cut_and_reopen(disk, 20));
     assert!(rig.left.len() == 2 && rig.outlives_power_cut(disk, 20), "the disk waits for a reopen");
 }
+
+#[test]
+#[should_panic(expected = "the drain waits although its writes would fit")]
+fn a_drain_ends_once_a_full_array_has_room_for_its_writes() {
+    let mut rig = Rig::new(3, 1 << 30, 20_000);
+    let (other, disk) = (rig.create(), rig.create());
+    let (neighbour, client) = (rig.attach(1, other), rig.attach(0, disk));
+    rig.write(neighbour, 0, 128 * MIB_BLOCKS);
+    rig.command(1, other, Command::Drain).unwrap();
+    let used = rig.array.used_bytes();
+    rig.array.set_capacity(Some(used));
+    rig.write(client, 0, 4 * MIB_BLOCKS);
+    let drain = rig.begin(0, disk, Command::Drain);
+    rig.run(30);
+    assert!(!matches!(rig.finished.get(&drain), Some(Ok(_))));
+
+    let mut drains_with = |free_mib: u64| {
+        rig.array.set_capacity(Some(used + (free_mib << 20)));
+        rig.run(30);
+        let drain = rig.begin(0, disk, Command::Drain);
+        rig.run(60);
+        matches!(rig.finished.get(&drain), Some(Ok(_)))
+    };
+    let with_twice_its_writes = drains_with(8);
+    assert!(drains_with(16));
+    assert!(with_twice_its_writes, "the drain waits although its writes would fit");
+}

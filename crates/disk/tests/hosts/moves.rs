@@ -118,6 +118,11 @@ fn a_drain_ends_although_each_owner_is_given_more_than_it_writes_back() {
 
 #[test]
 fn a_drain_ends_although_no_owner_stays_for_a_whole_round() {
+    drain_while_moving(4, 150);
+}
+
+#[test]
+fn a_drain_ends_although_each_guest_is_stopped_at_its_first_answer() {
     let mut rig = Rig::new(3, 256 << 20, 500);
     let disk = rig.create_plain();
     let client = start_writing(&mut rig, 0, disk, 3000, 0);
@@ -125,7 +130,7 @@ fn a_drain_ends_although_no_owner_stays_for_a_whole_round() {
     rig.disconnect(client);
     let (drain, began) = (rig.begin(0, disk, Command::Drain), rig.now);
     rig.run_millis(200);
-    // Each guest is stopped as soon as it has an answer. With no move, the drain takes 14 s.
+    // With no move, the drain takes 14 s.
     for stay in 1.. {
         let client = start_writing(&mut rig, stay % 3, disk, 4, stay as u64 * 400 + 50);
         rig.run_until(|rig| (rig.answered(client) > 0).then_some(()));
@@ -147,7 +152,8 @@ fn drain_while_moving(writes_per_stay: u64, stay_millis: u64) {
     rig.disconnect(client);
     let drain = rig.begin(0, disk, Command::Drain);
     rig.run_millis(200);
-    for stay in 1..100 {
+    // With no move, the drain takes 14 s.
+    for stay in 1..(60_000 / stay_millis) as usize {
         let client = start_writing(&mut rig, stay % 3, disk, writes_per_stay, stay as u64 * writes_per_stay * 100 + 50);
         let end = rig.now + Duration::from_millis(stay_millis);
         rig.run_until(|rig| (rig.now >= end || rig.finished.contains_key(&drain)).then_some(()));
@@ -216,6 +222,21 @@ fn writes_go_on_while_the_only_peer_holds_a_copy_beyond_its_limit() {
     rig.mend_array();
     rig.run(5);
     assert_eq!(rig.answered(client), 1500);
+}
+
+#[test]
+fn all_writes_are_answered_before_the_only_peers_copy_is_back_within_its_limit() {
+    let mut rig = Rig::with_memory(&[256 << 20, 256 << 20, 64 << 20]);
+    rig.cut_off([2]);
+    let disk = rig.create_plain();
+    fill(&mut rig, 0, disk, 10_000);
+    rig.cut_off([1]);
+    let client = rig.start(0, disk);
+    rig.run(5);
+    rig.mend_array();
+    rig.scatter(client, (0..1500).map(|n| n * 100 + 50));
+    rig.run_until(|rig| (rig.answered(client) == 1500 || rig.stats(2).inherited_bytes <= 32 << 20).then_some(()));
+    assert_eq!(rig.answered(client), 1500, "writes wait for the copy to shrink");
 }
 
 #[test]

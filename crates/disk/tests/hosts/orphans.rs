@@ -44,3 +44,18 @@ fn an_owner_goes_on_after_each_pause_and_no_spare_copy_hides_its_later_writes() 
     rig.run(2);
     assert!(rig.outlives_power_cut_and_reopen(disk, 5));
 }
+
+/// A known issue: the peer has sealed the log for its rescue, and only a takeover follows a seal.
+#[test]
+#[should_panic(expected = "the owner waits for etcd")]
+fn an_owner_goes_on_after_a_pause_in_which_its_peer_has_rescued_the_log() {
+    let (mut rig, disk, client) = without_etcd();
+    let paused = rig.hosts[0].take();
+    rig.run(26);
+    assert!(rig.outlives_power_cut(disk, 2));
+    rig.hosts[0] = paused;
+    let goes_on = rig.reads_within(60, client, 2);
+    rig.faults.etcd_calls_left = None;
+    assert!(rig.reads_within(60, client, 2));
+    assert!(goes_on, "the owner waits for etcd");
+}

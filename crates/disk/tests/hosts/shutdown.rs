@@ -139,8 +139,7 @@ fn either_of_the_last_two_hosts_can_be_restarted_beside_a_dead_one() {
         rig.leave(host);
         rig.run(5);
         assert!(rig.left == [host] && rig.outlives_power_cut_and_reopen(disk, BLOCKS), "host {host}");
-        // If the owner stays, so does its guest.
-        assert!(host == 2 || rig.outlives_power_cut(disk, BLOCKS));
+        assert!(rig.outlives_power_cut(disk, BLOCKS), "host {host}");
     }
 }
 

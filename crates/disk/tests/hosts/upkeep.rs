@@ -52,6 +52,18 @@ fn a_folder_with_a_short_file_keeps_its_head_so_that_its_right_copy_can_be_put_b
     assert_eq!(rig.at_home(disk, 0..2 * BLOCKS) as u64, 2 * BLOCKS);
 }
 
+/// A known issue: a tidy changes no byte of the disk, but it takes new epochs.
+#[test]
+#[should_panic(expected = "a copy that has every write counts as old")]
+fn a_copy_from_before_the_upkeep_can_be_put_back() {
+    let (mut rig, disk) = closed_in_a_hurry();
+    let right = rig.array.fork();
+    rig.command(1, disk, Command::Tidy).unwrap();
+    assert!(rig.outlives_power_cut(disk, 2 * BLOCKS));
+    rig.array.roll_back_to(&right);
+    assert!(rig.outlives_power_cut(disk, 2 * BLOCKS), "a copy that has every write counts as old");
+}
+
 #[test]
 fn a_vm_that_starts_at_any_moment_of_the_upkeep_is_not_overwritten_by_it() {
     for (host, millis) in [1, 2].into_iter().flat_map(|host| (0..600).step_by(7).map(move |millis| (host, millis))) {

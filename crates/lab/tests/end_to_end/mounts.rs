@@ -134,8 +134,12 @@ fn lose_names(is_drained: bool) {
         let folder = cluster.folder(&disk);
         let (files, head) = (files_in(&folder), files_in(&folder.join("head")).remove(0));
         let mut guest = cluster.start_guest(0, &disk);
+        let records = || fs::read(cluster.socket(0).with_added_extension("records")).ok();
+        let earlier = records();
         guest.write(0, &new);
         guest.flush();
+        // The flush waits for this too, unless the machine's own disk takes over a second (D3).
+        wait_until("the owner has its copy of the record", || records() != earlier);
         if is_drained {
             cluster.detach_all(&disk);
             cluster.ok(&format!("drain {disk}"));
@@ -152,12 +156,9 @@ fn lose_names(is_drained: bool) {
         }
     }
     cluster.start_all_hosts().unwrap();
-    for (disk, lost, ..) in &disks {
-        // A reopen must refuse too. But an open head that has lost all its files is just as if the power had failed
-        // before its first batch, so there only the disk's waiting shows the loss.
-        if is_drained || *lost != Lost::Creates {
-            _ = cluster.run(&["disk", "reopen", disk, "--accept-data-loss"]);
-        }
+    for (disk, ..) in &disks {
+        // A reopen must refuse too.
+        _ = cluster.run(&["disk", "reopen", disk, "--accept-data-loss"]);
         if !is_served_as(&cluster, disk, &new) {
             assert_eq!(cluster.disk(disk)["state"], "waiting", "{disk}");
         }

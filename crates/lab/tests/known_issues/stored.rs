@@ -9,6 +9,7 @@ scripts! {
     busy_disk_loses_batches_silently, [], Fixed;
     lost_headers_undo_written_back_writes, [], Fixed;
     bad_sector_costs_other_blocks, [], Fixed;
+    bad_sector_costs_plain_disks_blocks, [], Fixed;
     late_upgrade_takes_new_image, [], Fixed;
     upgrade_trusts_left_out_clone, [], Fixed;
     upgrade_trusts_clone_without_a_past, [], Fixed;
@@ -33,6 +34,7 @@ scripts! {
     adopted_disk_cannot_be_reopened, [], Fixed;
     plain_clone_needs_its_image_to_reopen, [], Fixed;
     export_steps_back_from_rescue, [], Fixed;
+    export_steps_back_from_crashed_peer, [], Fixed;
     export_steps_back_from_checkpoint, [], Fixed;
     export_without_hosts_is_refused, [], Fixed;
     check_calls_busy_disk_damaged, [], Fixed;

@@ -5,6 +5,7 @@ use crate::harness::{Cluster, MIB, Run, nbd, tool, wait_until};
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::cluster::{Backend, LabSpec, Node};
 use serde_json::Value;
+use std::io::ErrorKind::{ConnectionReset, UnexpectedEof};
 
 const ETCD: Node = Node::Etcd(0);
 
@@ -130,21 +131,25 @@ fn what_a_copy_has_forgotten_is_not_harmed_and_comes_back_with_a_recovery() {
 #[test]
 fn a_copy_does_not_get_a_deleted_disk_served() {
     let cluster = with_clean_disk(|spec| spec.backend = Backend::Files);
-    cluster.ok("disk create busy --size 1MiB");
+    ["busy", "unread"].into_iter().for_each(|disk| _ = cluster.ok(&format!("disk create {disk} --size 1MiB")));
     let mut guest = cluster.start_guest(0, "busy");
     guest.write(0, &[1; 4096]);
     copy_etcd(&cluster);
-    cluster.fails("disk delete vm busy");
+    cluster.fails("disk delete vm unread busy");
     assert!(!cluster.ok("disk list").contains("vm"));
     cluster.kill_all_hosts().unwrap();
     put_copy_back_unnoticed(&cluster);
     cluster.start_all_hosts().unwrap();
     // It waits for its folder, and so does a reader, until the name is deleted again.
-    let mut reader = tool("nbdcopy").args([&cluster.uri(1, "vm"), "null:"]).start();
-    wait_until("the read has ended or waits", || !reader.is_running() || cluster.disk("vm")["state"] == "waiting");
-    assert!(reader.is_running() || !reader.finish().status.success());
-    drop(reader);
-    wait_until("the reader has left", || cluster.command(&["disk", "delete", "vm"]).start().finish().status.success());
+    let mut reader = cluster.connect(1, "vm");
+    reader.send(&nbd::request(nbd::READ, 0, 4096)).unwrap();
+    cluster.wait_for_state("vm", "waiting");
+    cluster.ok("disk delete unread");
+    cluster.ok("disk delete vm --force");
+    match reader.reply() {
+        Ok(error) => assert_ne!(error, 0, "a deleted disk is served"),
+        Err(error) => assert!(matches!(error.kind(), UnexpectedEof | ConnectionReset), "{error}"),
+    }
 }
 
 #[test]

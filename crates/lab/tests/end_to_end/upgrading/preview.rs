@@ -66,8 +66,21 @@ fn a_copy_with_no_record_is_not_called_damaged() {
     cluster.ok(&export);
     assert_same("durable", &read(&cluster, "running.raw"), &read(&cluster, "read/durable-running"));
 
-    // A slow copy that lacks later files lacks the header that was deleted before them too.
+    // If any one file is missing too, an export is refused or right. But without the last epoch's only file, this is
+    // a sound snapshot from before that epoch's first batch.
     std::fs::remove_file(format!("{folder}.raw")).unwrap();
+    let own = format!("{folder}/_blockpool-disks/2bbf561b631ed3c7");
+    let files = tool("find").args([&own, "-type", "f", "!", "-name", "00000009-*.log"]).succeeds();
+    for file in files.lines() {
+        std::fs::rename(file, cluster.path("aside")).unwrap();
+        if cluster.run(&Vec::from_iter(export.split(' '))).is_ok() {
+            assert_same(file, &read(&cluster, "running.raw"), &read(&cluster, "read/durable-running"));
+            std::fs::remove_file(format!("{folder}.raw")).unwrap();
+        }
+        std::fs::rename(cluster.path("aside"), file).unwrap();
+    }
+
+    // A slow copy that lacks later files lacks the header that was deleted before them too.
     tool("find").args([&folder, "-name", "*.header", "-delete"]).succeeds();
     let refusal = cluster.fails(&export);
     assert!(refusal.contains("sound snapshot") && !refusal.contains("is damaged"), "{refusal}");
