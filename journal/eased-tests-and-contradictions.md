@@ -27,7 +27,7 @@ A model listed the tests that had been eased since 0.2.0 (T), the promises that 
 
 ## The other eased tests
 
-Another model read these at 0bd27b4f, and ran nothing. A third then ran what the rows T2, T5, T6, T12, T14, T19, T20, T22 and T23 report. "Fixed" means that a script is marked so.
+Another model read these at 0bd27b4f, and ran nothing. A third then ran what the rows T2, T5, T6, T12, T14 and T19 to T23 report. "Fixed" means that a script is marked so.
 
 | Row | What | Now |
 |---|---|---|
@@ -43,7 +43,7 @@ Another model read these at 0bd27b4f, and ran nothing. A third then ran what the
 | T18 | A deleted name may come back | deleted-disk-comes-back still passes an unreadable name that can be deleted again, and `a_clone_that_was_paused_…` expects its warning. `interrupted_commands` was not read |
 | T19 | Three tests were expected to fail | failed-volume-flush-waits-for-etcd is fixed. The drain's test has its former load again, and ends in 27 s, as with longer stays. Its limit is 60 s, since the former 99 stays were 15 s and a drain with no move takes 14. `a_restarted_guest_gets_through_…` is **still expected to fail** |
 | T20 | paused-owner-waits-for-etcd | The script still pauses for 7 s. A pause that outlasts the peer's rescue has a test, and is open: [silent-owner-waits-for-etcd](bugs/silent-owner-waits-for-etcd.md) |
-| T21 | last-hosts-flag-stops-disk | Its scene is still a full array. The one with room is its control, which CI doesn't play |
+| T21 | last-hosts-flag-stops-disk | Its scene is still a full array. The one with room is its control, which CI doesn't play. That passed 3 runs of 3, and `a_last_host_that_hangs_…` has the scene in virtual time |
 | T22 | `either_of_the_last_two_hosts_…` | It allows no reopen again, and passes. `hosts_outwait_a_short_outage_…` became `nothing_is_lost_and_every_host_ends_…`, which demands no reopen but **still no closed disk** |
 | T23 | A slow takeover, and a peer beyond its limit | `all_writes_are_answered_before_the_only_peers_copy_…` has the second's former scene and assertion, and passes. The takeover's test is **still eased:** it need end only once the guest stays |
 | T24 | `truthful_lists` | Still 256 MiB, so it reads no list with full buffers |
