@@ -14,4 +14,4 @@ A plain close counts as that too, since a relay turns a reset into one.
 
 **Not chosen.** To count it as awaited, like a client that a daemon has cut off. The restart of every crashed VM would then need `--force`.
 
-**Left.** An attach still takes such a VM's disk, as it does from a silent host. Programs that share one token over TCP share one note, which the goodbye of any of them ends.
+**Left.** [An attach still takes such a VM's disk](attach-takes-disk-over-broken-connection.md), as it does from a silent host. See also [probe-frees-tcp-vms-disk](probe-frees-tcp-vms-disk.md).

@@ -6,10 +6,10 @@ That breaks P64.
 **Cause.** A connection that the network has broken counts as the reader's own hang-up (`has_departed` in daemon/src/clients/connection.rs), which drops the note of what it had read. A reboot drops it too, since it lies in /run: `REBOOT=1` shows that.
 
 **Fix.** A reader whose connection was reset or has timed out is awaited, and [its note outlives a reboot](rebooted-host-frees-tcp-vms-disk.md).
-A plain close still ends a reader's note, since many tools end with no goodbye.
+A plain close at first still ended it: [closing-proxy-lets-reader-mix](closing-proxy-lets-reader-mix.md).
 
 **Test.** The script of this name.
 
 **Cost.** A reader that is killed with replies on their way resets its connection too. After the disk's next reset its machine then needs `disk detach --readers`.
 
-**Left.** By the code, a reader still gets the new content if a relay has closed its connection in order, or if it is back before its host has seen the break.
+**Left.** By the code, a reader still gets the new content if it is back before its host has seen the break.

@@ -10,13 +10,14 @@ use super::home_locks::HomeLocks;
 use super::mailbox::{Event, Mailbox};
 use super::migrations::Migrations;
 use super::opened::Opened;
-use super::users::{ClientSocket, Note, Process, Route, Stage, Users};
+use super::users::{LocalClient, Note, Route, Stage, Users};
 use blockpool_array::Array;
-use blockpool_block::{DiskId, Incarnation};
+use blockpool_block::{AttachmentName, DiskId, Incarnation};
 use blockpool_cluster::links::{self, Answer, Caller, Question, Reading, TokenUser};
 use blockpool_cluster::socket::Established;
 use blockpool_cluster::tls::{Gate, Knock, Pass};
 use blockpool_disk::{Command, CommandError};
+use blockpool_host::Export;
 use blockpool_nbd::{DirtyBitmap, ExportInfo, Exports, Handshake, Outcome, Tls};
 use rustls::ServerConfig;
 use std::io;
@@ -42,8 +43,8 @@ pub struct Handshakes {
     pub home_locks: HomeLocks,
     pub users: Users,
     pub migrations: Arc<Migrations>,
-    /// That of the client which this copy serves, with its end of the connection.
-    pub process: Option<(Process, ClientSocket)>,
+    /// That of the client which this copy serves, at the Unix socket.
+    pub process: Option<LocalClient>,
     /// That of a client over TCP.
     pub machine: Option<IpAddr>,
     pub heard: Heard,
@@ -200,7 +201,7 @@ impl Handshakes {
 
     async fn greet_unix_client(mut self, socket: UnixStream, heard: Heard) -> io::Result<()> {
         self.catalog.via = Transport::Unix;
-        self.process = socket.peer_cred()?.pid().and_then(Process::with_pid).zip(Some(ClientSocket::opposite(&socket)));
+        self.process = Some(LocalClient::opposite(&socket)?);
         self.greet_client(socket, heard).await
     }
 
@@ -244,7 +245,9 @@ impl Handshakes {
         if let Some(home) = opened.home() {
             opened.home_lock = Some(self.home_locks.take(home).await?);
         }
-        let ((process, socket), token) = (self.process.unzip(), opened.access.token());
+        let (LocalClient { process, hidden, socket }, token) =
+            (self.process.unwrap_or_default(), opened.access.token());
+        let hidden = hidden.filter(|_| name.split_once('@').is_some_and(|it| it.1.parse::<AttachmentName>().is_ok()));
         // Nothing would ever show that such a reader of an image has ended.
         if process.is_none() && opened.disk().is_none() {
             return Ok((info, opened));
@@ -257,7 +260,7 @@ impl Handshakes {
         let reading = opened.content_read().map(|content| Reading { content, machine: self.machine });
         let route = if self.machine.is_some() { Route::Tcp } else { Route::Unix };
         let (export, disk, sockets) = (name.into(), opened.disk(), Vec::new());
-        let mut note = Note { process, export, disk, token, home, size_bytes, reading, route, sockets };
+        let mut note = Note { process, hidden, export, disk, token, home, size_bytes, reading, route, sockets };
         if let Some(earlier) = self.users.outdated_reading(&note) {
             if process.is_none() {
                 let why = format!(
@@ -280,8 +283,11 @@ impl Handshakes {
             let offered = before.max(size_bytes);
             (info.size_bytes, note.size_bytes, *guess) = (offered, offered, offered..=u64::MAX);
         }
-        let visit = Box::pin(self.users.admit(note, socket.unwrap_or_default())).await;
+        let visit = Box::pin(self.users.admit(note, socket)).await;
         opened.visit = Some(visit.map_err(|why| self.catalog.log_refusal(&opened.name, why))?);
+        if let (Some(_), Export::Disk(export)) = (token, &opened.export) {
+            self.users.forget_ended_tokens(export.disk, &export.head.attachments);
+        }
         Ok((info, opened))
     }
 

@@ -2,8 +2,9 @@
 
 use super::Operator;
 use super::contacts::name_of;
+use super::heads::Glance;
 use anyhow::{Context, Result, bail};
-use blockpool_block::{Attachment, Token};
+use blockpool_block::{Attachment, DiskId, DiskRecord, Token};
 use blockpool_cluster::etcd::HostEntry;
 use blockpool_cluster::links::TokenUser;
 use blockpool_disk::Head;
@@ -24,6 +25,8 @@ pub(super) const ANSWER_TO_DISCARD_WITHIN: Duration = Duration::from_secs(5);
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum InUse {
     No,
+    /// Its host answers, and has had a client that it can't see and that has probably ended.
+    Lost(String),
     /// Why, and what the operator can do about it.
     Unknown(String),
     /// The same, but its host is up and the token has a name, so it is a VM's. Such a VM has run through an upgrade from
@@ -52,8 +55,8 @@ impl Operator {
         let began = Instant::now();
         loop {
             match self.in_use(disk, &self.head_of(disk).await?, ANSWER_TO_START_WITHIN).await? {
-                InUse::Unknown(_) if began.elapsed() < VOUCHED_WITHIN => sleep(ASK_AGAIN_AFTER).await,
-                InUse::Unknown(_) => return Ok(()),
+                InUse::Lost(_) | InUse::Unknown(_) if began.elapsed() < VOUCHED_WITHIN => sleep(ASK_AGAIN_AFTER).await,
+                InUse::Lost(_) | InUse::Unknown(_) => return Ok(()),
                 answer => return answer.ensure_no(disk),
             }
         }
@@ -91,7 +94,7 @@ impl Operator {
     /// since the start ends all earlier tokens (A2).
     pub(super) async fn ensure_not_running(&self, disk: &str, head: &Head) -> Result<()> {
         match self.in_use(disk, head, ANSWER_TO_START_WITHIN).await? {
-            InUse::Unknown(_) | InUse::UnseenVm(_) => Ok(()),
+            InUse::Lost(_) | InUse::Unknown(_) | InUse::UnseenVm(_) => Ok(()),
             answer => answer.ensure_no(disk),
         }
     }
@@ -99,6 +102,28 @@ impl Operator {
     /// For a command that discards the disk's content.
     pub(crate) async fn ensure_known_unused(&self, disk: &str, head: &Head) -> Result<()> {
         self.in_use(disk, head, ANSWER_TO_DISCARD_WITHIN).await?.ensure_no(disk)
+    }
+
+    /// The same for a delete. Only a detach frees the token of a client that its host can't see, and a disk that waits
+    /// for a reopen takes none. Such a client has lost the disk either way.
+    pub(super) async fn ensure_unused_or_given_up(&self, disk: &DiskRecord, head: &Head) -> Result<()> {
+        for attachment in head.attachments.iter() {
+            match self.token_in_use(&disk.name, attachment, ANSWER_TO_DISCARD_WITHIN).await? {
+                InUse::Lost(_) | InUse::Awaited(_) if self.has_lost_its_log(disk.id, head).await? => {}
+                answer => answer.ensure_no(&disk.name)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Each holder's host has another daemon now or is known to be off, and none has left a rescue.
+    async fn has_lost_its_log(&self, disk: DiskId, head: &Head) -> Result<bool> {
+        for holder in head.holders() {
+            if self.etcd.host(holder.host).await?.is_some_and(|it| it.id == holder && !it.powered_off) {
+                return Ok(false);
+            }
+        }
+        Ok(head.owner().is_some() && !head.is_alone && !Glance::at(&self.array).is_rescued(disk, head).await)
     }
 
     pub(super) async fn in_use(&self, disk: &str, head: &Head, limit: Duration) -> Result<InUse> {
@@ -140,7 +165,7 @@ impl Operator {
                 answer(format!("{host} has lost a client whose process it can't see; {detach}"))
             }
             Some(TokenUser::Lost) => {
-                InUse::Unknown(format!("{host} has lost a client over TCP that has not said goodbye; {detach}"))
+                InUse::Lost(format!("{host} has lost a client that it can't see, and that may come back; {detach}"))
             }
             // A forgotten host may only be getting a new address, or be cut off.
             None if powered_off => InUse::No,
@@ -156,7 +181,7 @@ impl InUse {
     fn ensure_no(self, disk: &str) -> Result<()> {
         match self {
             InUse::Yes(user) => bail!("disk {disk} is in use on {user}; stop its VM first"),
-            InUse::Unknown(why) | InUse::UnseenVm(why) | InUse::Awaited(why) => {
+            InUse::Lost(why) | InUse::Unknown(why) | InUse::UnseenVm(why) | InUse::Awaited(why) => {
                 bail!("disk {disk} may be in use, since {why}")
             }
             InUse::No => Ok(()),

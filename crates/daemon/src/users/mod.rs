@@ -2,7 +2,7 @@
 //!
 //! QEMU connects again only for a request, so an idle VM may have no connection for hours after a daemon's restart. A
 //! client therefore stays a user until it has itself hung up, or its process has ended. Over TCP a firewall or a relay
-//! can hang up too, so there a writer stays one until it says goodbye.
+//! can hang up too, so there a client stays one until it says goodbye.
 
 mod lasting;
 mod libvirt;
@@ -13,14 +13,14 @@ mod unnoted;
 mod vm_readings;
 
 pub use notebook::{Note, Route};
-pub use process::Process;
-pub use socket::ClientSocket;
+pub use process::{LocalClient, Process};
 pub use unnoted::presume;
 
-use blockpool_block::{DiskId, Map, Token, Volume};
+use blockpool_block::{Attachments, DiskId, Map, Standing, Token, Volume};
 use blockpool_cluster::links::{Reader, TokenUser};
 use lasting::LastingNotes;
 use notebook::Notebook;
+use socket::ClientSocket;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -89,6 +89,11 @@ impl User {
     /// It stands for every reader of that export on a machine.
     fn is_unseen_reader(&self) -> bool {
         self.note.process.is_none() && self.note.reading.is_some()
+    }
+
+    /// It stands for every program that has its token.
+    fn is_unseen_writer(&self) -> bool {
+        self.note.process.is_none() && self.note.hidden.is_none() && self.note.token.is_some()
     }
 }
 
@@ -268,6 +273,13 @@ impl Users {
         self.state().users.values().filter(is_meant).filter_map(|it| it.note.disk).collect()
     }
 
+    /// Nothing else ends the note of a writer that can't be seen. One that would ask by a name keeps it, to be refused.
+    pub fn forget_ended_tokens(&self, disk: DiskId, attachments: &Attachments) {
+        let has_ended = |token| attachments.standing(token) == Standing::Revoked;
+        self.state()
+            .forget(|it| it.is_unseen_writer() && it.note.disk == Some(disk) && it.note.token.is_some_and(has_ended));
+    }
+
     /// For a disk that is gone.
     pub fn forget_writers_over_tcp(&self, disk: DiskId) {
         self.state().forget(|it| it.note.disk == Some(disk) && it.note.token.is_some() && it.note.route != Route::Unix);
@@ -304,27 +316,24 @@ fn take(sockets: &mut Vec<ClientSocket>, socket: ClientSocket) -> Option<ClientS
 impl State {
     /// Gives the note's number.
     fn enter(&mut self, note: &Note) -> Result<u64, String> {
-        let is_same_asker = |it: &User| (it.note.process, &it.note.export) == (note.process, &note.export);
+        let is_same_asker =
+            |it: &User| (it.note.process, it.note.hidden, &it.note.export) == (note.process, note.hidden, &note.export);
         let is_same = |it: &User| {
             is_same_asker(it) && (it.note.disk, it.note.token, it.note.reading) == (note.disk, note.token, note.reading)
         };
         let known = self.users.iter().find(|(_, it)| is_same(it)).map(|(number, _)| *number);
         let is_outdated = |it: &User| is_same_asker(it) && it.visits == 0 && it.note.token != note.token;
-        if let Some(Process { pid, .. }) = note.process
-            && known.is_none()
-            && self.users.values().any(is_outdated)
+        if (note.process.is_some() || note.hidden.is_some()) && known.is_none() && self.users.values().any(is_outdated)
         {
+            let who = note.process.map_or("this process".into(), |it| format!("process {}", it.pid));
             return Err(format!(
-                "{:?} is refused: the attachment that process {pid} had under this name has ended; start its VM afresh",
+                "{:?} is refused: the attachment that {who} had under this name has ended; start its VM afresh",
                 note.export
             ));
         }
-        // Nothing else ends the note of a client that can't be seen. A disk's tokens on one host follow each other.
-        if note.token.is_some() {
-            self.forget(|it| {
-                it.note.process.is_none() && it.note.token.is_some() && it.note.disk == note.disk && !is_same(it)
-            });
-        }
+        // This is the client that was only presumed, or whose process an earlier daemon could not tell.
+        let stands_in = |it: &Note| unnoted::is_presumed(it) || it.route == Route::Unix && it.export == note.export;
+        self.forget(|it| it.is_unseen_writer() && it.note.token == note.token && stands_in(&it.note) && !is_same(it));
         let number = known.unwrap_or_else(rand::random);
         let user = self.users.entry(number).or_insert_with(|| {
             let note = Note { sockets: Vec::new(), ..note.clone() };
@@ -353,7 +362,11 @@ impl Drop for Visit {
             Stage::Connected if user.note.route == Route::Unix => (user.is_awaited, user.nodes) = (true, None),
             Stage::Connected => (user.is_awaited, user.note.route) = (true, Route::Tcp),
             // Another program on that machine may be the one that is awaited.
-            Stage::Departed | Stage::Closed if user.is_unseen_reader() => {}
+            Stage::Departed if user.is_unseen_reader() => {}
+            // No later snapshot gets its name unless the operator says so (R33).
+            Stage::Closed if user.is_unseen_reader() && user.note.export.contains('/') => {}
+            // It may have been a tool that has looked at an idle VM's disk.
+            Stage::Departed if user.is_unseen_writer() && user.is_awaited => user.note.route = Route::Lost,
             Stage::Departed => user.is_awaited = false,
             Stage::Closed | Stage::Broken => (user.is_awaited, user.note.route) = (true, Route::Lost),
         }

@@ -1,6 +1,6 @@
 //! The notes' files, in a folder beside the NBD socket. They outlive the daemon, and like the VMs they end with a reboot.
 
-use super::process::Process;
+use super::process::{HiddenProcess, Process};
 use super::socket::ClientSocket;
 use blockpool_block::{DiskId, Token, Volume};
 use blockpool_cluster::links::{Reader, Reading};
@@ -17,6 +17,9 @@ use tokio::sync::oneshot;
 pub struct Note {
     /// None if this host can't see it, as over TCP.
     pub process: Option<Process>,
+    /// For a client of `DISK@NAME` without the above.
+    #[serde(default)]
+    pub hidden: Option<HiddenProcess>,
     /// As the client has asked for it.
     pub export: String,
     /// None for an image.
@@ -38,7 +41,8 @@ pub enum Route {
     #[default]
     Unix,
     Tcp,
-    /// Its connection over TCP has ended with no goodbye, or this machine has been booted. It may have ended with that.
+    /// Its connection over TCP has ended with no goodbye, or with one that may be another program's, or this machine has
+    /// been booted. It may have ended with that.
     Lost,
 }
 

@@ -1,6 +1,10 @@
 //! A process of this machine, known in a way that no later one with its number passes for.
 
+use super::socket::ClientSocket;
 use serde::{Deserialize, Serialize};
+use std::io;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use tokio::net::UnixStream;
 
 /// A QEMU gets its disks by one of these, or through a monitor that one of these opens.
 const QEMU_OPTIONS: [&str; 6] = ["-blockdev", "-drive", "-cdrom", "-qmp", "-mon", "-monitor"];
@@ -10,6 +14,43 @@ pub struct Process {
     pub pid: i32,
     /// In clock ticks since the machine's boot.
     started: u64,
+}
+
+/// A process of this machine that can't be seen from here, by the inode of its pidfd. Nothing shows when it ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HiddenProcess(u64);
+
+impl HiddenProcess {
+    /// None before Linux 6.9, where all pidfds have one inode.
+    fn opposite(socket: &UnixStream) -> Option<HiddenProcess> {
+        const PID_FS_MAGIC: rustix::fs::FsWord = 0x5049_4446;
+        let (mut pidfd, mut length): (libc::c_int, _) = (-1, size_of::<libc::c_int>() as libc::socklen_t);
+        let (socket, value) = (socket.as_raw_fd(), (&raw mut pidfd).cast());
+        // SAFETY: `value` has `length` bytes. On success it holds a new descriptor, which nothing else owns.
+        let pidfd = unsafe {
+            let status = libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERPIDFD, value, &raw mut length);
+            (status == 0).then(|| OwnedFd::from_raw_fd(pidfd))?
+        };
+        rustix::fs::fstatfs(&pidfd).ok().filter(|it| it.f_type == PID_FS_MAGIC)?;
+        Some(HiddenProcess(rustix::fs::fstat(&pidfd).ok()?.st_ino))
+    }
+}
+
+/// What the kernel tells of a client at the Unix socket.
+#[derive(Clone, Copy, Default)]
+pub struct LocalClient {
+    pub process: Option<Process>,
+    /// Only without the above.
+    pub hidden: Option<HiddenProcess>,
+    pub socket: ClientSocket,
+}
+
+impl LocalClient {
+    pub fn opposite(own: &UnixStream) -> io::Result<LocalClient> {
+        let process = own.peer_cred()?.pid().and_then(Process::with_pid);
+        let hidden = if process.is_none() { HiddenProcess::opposite(own) } else { None };
+        Ok(LocalClient { process, hidden, socket: ClientSocket::opposite(own) })
+    }
 }
 
 impl Process {

@@ -33,6 +33,7 @@ fn notes_of(disk: &DiskRecord, all: &Attachments, host: HostId, qemus: &[(Proces
         }
         notes.extend(users.into_iter().map(|(process, export)| Note {
             process,
+            hidden: None,
             export,
             disk: Some(disk.id),
             token: Some(attachment.token),

@@ -26,6 +26,12 @@ scripts! {
     idle_tcp_vm_loses_disk_to_attach, [Qemu], Fixed;
     broken_connection_frees_running_disk, [Qemu], Fixed;
     broken_connection_lets_reader_mix, [Qemu], Fixed;
+    attach_takes_disk_over_broken_connection, [Qemu], Open("from a running VM whose connection was broken");
+    closing_proxy_lets_reader_mix, [Qemu], Fixed;
+    probe_frees_tcp_vms_disk, [Qemu], Fixed;
+    lost_tcp_vm_pins_waiting_disk, [Qemu], Fixed;
+    failed_migration_frees_tcp_vms_disk, [Qemu], Fixed;
+    container_daemon_gives_old_vm_new_token, [Namespaces, Qemu], Fixed;
     rebooted_host_frees_tcp_vms_disk, [Qemu], Fixed;
     ended_tcp_vm_frees_its_disk, [], Fixed;
     image_delete_misses_idle_vm, [Qemu], Fixed;
