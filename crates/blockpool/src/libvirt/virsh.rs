@@ -9,8 +9,8 @@ use std::sync::LazyLock;
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout};
 
-/// The line that virsh prints along with the event of a job that has copied only disks.
-const BACKUP_JOB: &[u8] = b"\toperation: 9\n";
+/// The lines that virsh prints along with the event of a core dump and of a backup. libvirt can restore neither.
+const HARMLESS_JOBS: [&[u8]; 2] = [b"\toperation: 8\n", b"\toperation: 9\n"];
 
 #[derive(Debug, thiserror::Error)]
 pub enum VirshError {
@@ -49,8 +49,19 @@ pub fn is_in_postcopy(vm: &Uuid) -> Result<bool, VirshError> {
     Ok(state(vm)?.starts_with("running (post-copy"))
 }
 
-pub fn is_paused_by_user(vm: &Uuid) -> Result<bool, VirshError> {
-    Ok(state(vm)? == "paused (user)")
+pub enum Pause {
+    Over,
+    /// The user's, or that of a core dump.
+    Harmless,
+    MayCopyMemory,
+}
+
+pub fn pause_of(vm: &Uuid) -> Result<Pause, VirshError> {
+    Ok(match &*state(vm)? {
+        "paused (user)" | "paused (dumping)" => Pause::Harmless,
+        state if state.starts_with("running") => Pause::Over,
+        _ => Pause::MayCopyMemory,
+    })
 }
 
 /// Whether a job such as a snapshot is under way, or has ended since libvirt's start.
@@ -120,6 +131,7 @@ pub enum Event {
     /// Each copy of the memory ends with the guest paused.
     Paused,
     Resumed,
+    /// A job has ended. For each file that libvirt can restore, that comes before the guest is resumed.
     MemoryMayBeCopied,
     XmlMayHaveChanged,
 }
@@ -147,7 +159,8 @@ impl Events {
                     return Ok(Event::Resumed);
                 }
                 Some("lifecycle") if line.contains("': Defined ") => return Ok(Event::XmlMayHaveChanged),
-                Some("job-completed") if self.lines.get_ref().buffer().starts_with(BACKUP_JOB) => {}
+                Some("job-completed")
+                    if HARMLESS_JOBS.iter().any(|it| self.lines.get_ref().buffer().starts_with(it)) => {}
                 Some("job-completed") => return Ok(Event::MemoryMayBeCopied),
                 Some("metadata-change" | "device-added" | "device-removed" | "block-job-2") => {
                     return Ok(Event::XmlMayHaveChanged);

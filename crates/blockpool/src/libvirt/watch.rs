@@ -5,7 +5,7 @@ use super::domain::{Domain, Layer, Uuid};
 use super::files::Files;
 use super::notes::{Stage, Unstarted};
 use super::stamp::Stamp;
-use super::virsh::{self, Event, Events, VirshError};
+use super::virsh::{self, Event, Events, Pause, VirshError};
 use super::wanted::Wanted;
 use crate::commands::{Handover, Operator};
 use crate::manager::background::{log, spawn};
@@ -204,7 +204,7 @@ impl Watcher<'_> {
             match event {
                 _ if !self.is_wanted()? => {}
                 None if may_have_missed => (serial, may_have_missed) = (self.catch_up(serial)?, false),
-                Some(Ok(Event::Paused)) if virsh::is_paused_by_user(vm)? => {}
+                Some(Ok(Event::Paused)) if is_harmless_pause(vm, &files, serial, &mut events).await? => {}
                 Some(Ok(Event::Paused | Event::MemoryMayBeCopied)) => {
                     serial = self.restamp_after_copy(serial, &mut events).await?
                 }
@@ -360,6 +360,24 @@ impl Watcher<'_> {
         }
         Ok(domain.stamp)
     }
+}
+
+/// Whether the pause that libvirt has just told of is known to leave no memory that could be resumed.
+async fn is_harmless_pause(vm: &Uuid, files: &Files, serial: Option<u64>, events: &mut Events) -> Result<bool> {
+    let has_had_no_job = async {
+        loop {
+            match events.next().await {
+                Ok(Event::XmlMayHaveChanged) => {}
+                event => return matches!(event, Ok(Event::Resumed)),
+            }
+        }
+    };
+    Ok(match virsh::pause_of(vm)? {
+        Pause::Harmless => true,
+        Pause::MayCopyMemory => false,
+        // No event tells of an internal snapshot.
+        Pause::Over => timeout(RETRY_PAUSE, has_had_no_job).await == Ok(true) && !files.has_snapshot_with(serial)?,
+    })
 }
 
 /// A revert is told from a boot by a stamp that the definition lacks.

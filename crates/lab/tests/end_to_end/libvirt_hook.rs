@@ -32,7 +32,7 @@ case $3 in
     domuuid) cat uuid ;;
     domid) echo 7 ;;
     destroy) touch "destroyed-$last" ;;
-    domstate) [ ! -e kill-caller ] || kill -9 $PPID; cat state ;;
+    domstate) [ ! -e kill-caller ] || kill -9 $PPID; cat state; echo >>states ;;
     domjobinfo) echo "Job type: $(cat job || echo None)   "; echo "$4" >>asked ;;
     set-lifecycle-action) echo "<on_poweroff>$last</on_poweroff>" >actions ;;
     metadata) echo "$last" | sed 's|<attachments|& xmlns="urn:blockpool:libvirt:1"|' >next.$$

@@ -142,7 +142,7 @@ scripts! {
     #[ignore = "needs real libvirt"]
     failed_qemu_resets_saved_desktop, [Namespaces, Qemu], Open("no VM has booted, but the save is lost");
     #[ignore = "needs real libvirt"]
-    save_with_xml_after_dump_is_lost, [Namespaces, Qemu], Open("the save has succeeded and is refused for good");
+    save_with_xml_after_dump_is_lost, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     transient_overlay_loses_its_base, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]

@@ -352,11 +352,12 @@ fn confirm(libvirt: &Libvirt, saved: &str) {
     libvirt.blockpool(&[]).args(advice.split(' ')).succeeds();
 }
 
-/// Starts the VM, which pauses and runs on while libvirt holds its new stamp back. Gives the old one.
+/// Starts the VM, whose memory is copied and which runs on while libvirt holds its new stamp back. Gives the old one.
 fn outrun_stamp(libvirt: &Libvirt) -> String {
     let stamp = libvirt.start();
     libvirt.put("busy", "");
     libvirt.tell("lifecycle", "Suspended Paused");
+    libvirt.tell("job-completed", "\n\toperation: 6");
     libvirt.tell("lifecycle", "Resumed Unpaused");
     let note = libvirt.cluster.socket(0).with_added_extension("libvirt").join("outrun").join(UUID);
     wait_until("the watcher has seen the guest run on", || note.exists());
@@ -400,6 +401,7 @@ fn a_copy_of_the_memory_is_noticed_while_the_watcher_waits_for_the_cluster() {
     libvirt.put("busy", "");
     libvirt.tell("block-job-2", "ready");
     libvirt.tell("lifecycle", "Suspended Paused");
+    libvirt.tell("job-completed", "\n\toperation: 6");
     libvirt.tell("lifecycle", "Resumed Unpaused");
     let note = cluster.socket(0).with_added_extension("libvirt").join("outrun").join(UUID);
     wait_until("the watcher has seen the guest run on", || note.exists());
@@ -589,4 +591,26 @@ fn a_used_save_stays_refused_if_its_guest_may_have_written_to_a_local_disk() {
     libvirt.launch(Some("restore"), &saved).unwrap();
     libvirt.release_with(&libvirt.xml(&libvirt.metadata()), "crashed");
     assert_refused(libvirt.launch(Some("restore"), &saved), CHANGED);
+}
+
+#[test]
+fn a_core_dump_and_a_pause_that_is_over_leave_the_stamp() {
+    const PAUSED: &str = "event 'lifecycle' for domain 'vm': Suspended Paused\n";
+    const DUMPED: &str = "event 'job-completed' for domain 'vm':\n\toperation: 8\n";
+    const RESUMED: &str = "event 'lifecycle' for domain 'vm': Resumed Unpaused\n";
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let stamp = libvirt.start();
+    for (state, job) in [("paused (dumping)", DUMPED), ("running (unpaused)", DUMPED), ("running (unpaused)", "")] {
+        libvirt.put("state", state);
+        _ = fs::remove_file(libvirt.folder.join("states"));
+        // The watcher asks for the state at each pause, so at the second it has dealt with the first.
+        let mut events = fs::File::options().append(true).open(libvirt.folder.join("events")).unwrap();
+        events.write_all([PAUSED, job, RESUMED, PAUSED, RESUMED].concat().as_bytes()).unwrap();
+        let states = || fs::read_to_string(libvirt.folder.join("states")).unwrap_or_default();
+        wait_until("the watcher has seen both pauses", || {
+            states().lines().count() >= 2 || libvirt.metadata_now() != stamp
+        });
+        assert_eq!(libvirt.metadata_now(), stamp, "{state} {job}");
+    }
 }
