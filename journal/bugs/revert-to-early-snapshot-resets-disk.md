@@ -9,4 +9,4 @@ libvirt.md says that a running VM's revert keeps the disk (P75).
 
 **Test.** The script of this name, and `a_revert_keeps_the_disk_despite_a_rollout_and_even_if_its_snapshot_has_no_stamp`.
 
-**Cost.** None is known. A revert of a saved VM to such a snapshot still resets its disk, since it looks like any boot.
+**Cost.** It made [a start fail](start-after-halting-snapshot-fails.md), and left out [a saved VM](saved-desktops-early-revert-resets-disk.md). Both are fixed.

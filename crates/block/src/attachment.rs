@@ -179,7 +179,7 @@ impl Attachments {
 
 impl Token {
     /// Stands for this one as the last writer. No saved memory names it, since tokens are drawn at random.
-    fn retired(self) -> Token {
+    pub fn retired(self) -> Token {
         Token(!self.0)
     }
 }

@@ -7,7 +7,7 @@ use crate::commands::{AttachMode, Operator};
 use crate::manager::site::Site;
 use anyhow::{Result, bail, ensure};
 use blockpool_block::{Attachments, Token};
-use blockpool_cluster::etcd::Resumption;
+use blockpool_cluster::etcd::{Resumption, Versions};
 use blockpool_disk::Head;
 
 pub const BOOT: &str = "boot the VM afresh, with `virsh start --force-boot` if it has a managed save";
@@ -31,6 +31,19 @@ pub fn for_boot(domain: &Domain, Wanted { disk, layer, .. }: &Wanted, head: &Hea
          user would get the last one's data; remove that setting, and start the VM again after each shutdown"
     );
     Ok(AttachMode::Start)
+}
+
+/// An internal snapshot holds the VM's own disks, but not those that it only reads.
+pub fn for_revert(snapshot: &Stamp, shared: &Versions) -> Result<()> {
+    for (name, version) in shared {
+        ensure!(
+            snapshot.shared.get(name).is_none_or(|then| then == version),
+            "{name} has changed since the VM of this snapshot got it, and the guest would mix the two contents; if that \
+             is certain to do no harm, remove its <shared> from blockpool's metadata with `virsh snapshot-edit`, or from \
+             the file for `virsh create`, and otherwise {BOOT}"
+        );
+    }
+    Ok(())
 }
 
 /// Also gives the earlier restore of this memory that must first be undone, if its VM has gone without a write.

@@ -6,14 +6,18 @@ use super::stamp::{Announcement, Stamp, Way};
 use crate::manager::site::Site;
 use anyhow::{Result, ensure};
 use blockpool_block::Token;
+use std::collections::BTreeMap;
 
 /// Gives the serial number that the ledger must note, and the new XML.
 ///
 /// That has the tokens that `prepare` will attach, so the VM has its stamp even for a save that is waiting already.
 pub fn announce<'a>(domain: &Domain, way: Way, disks: impl Iterator<Item = &'a String>) -> Result<(u64, String)> {
     let serial = rand::random();
-    let tokens = disks.map(|disk| (disk.clone(), Token(rand::random()))).collect();
-    let element = Stamp { serial: Some(serial), ..Stamp::new(tokens) }
+    let tokens = BTreeMap::from_iter(disks.map(|disk| (disk.clone(), Token(rand::random()))));
+    let Stamp { tokens: earlier, mut unplugged, shared, .. } = domain.stamp.clone();
+    unplugged.extend(earlier);
+    unplugged.retain(|disk, _| !tokens.contains_key(disk));
+    let element = Stamp { serial: Some(serial), unplugged, shared, ..Stamp::new(tokens) }
         .to_xml_with(&Announcement { way, from: domain.stamp.clone() })?;
     Ok((serial, domain.xml_with_stamp(&element)))
 }

@@ -62,7 +62,11 @@ async fn arrive(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Files, 
 
     site.ledger.note_overlays(domain)?;
     site.ledger.note_earlier_save(vm, save_file::identity_of(&files.managed_save))?;
-    site.ledger.note_shared(vm, &operator.versions_of(&site.shared_by(domain)).await?)?;
+    let shared = operator.versions_of(&site.shared_by(domain)).await?;
+    site.ledger.note_shared(vm, &shared)?;
+    if announcement.is_some() {
+        site.ledger.note_unplugged(vm, &domain.stamp.unplugged)?;
+    }
 
     let managed_save = saved.and_then(|_| save_file::identity_if_restored(&files.managed_save));
     // Every disk is judged before the first is changed, so that a refusal changes nothing.
@@ -85,6 +89,9 @@ async fn arrive(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Files, 
     // A revert ends the VM, and starts it from the snapshot's XML, which has the stamp of that time, if any.
     let has_live_xml = domain.stamp.serial.map(|serial| files.is_defined_with(serial)).transpose()? == Some(false);
     let is_snapshots = files.has_snapshot_with(domain.stamp.serial)?;
+    if announcement.is_none() && has_live_xml && is_snapshots {
+        admission::for_revert(&domain.stamp, &shared)?;
+    }
     let is_revert = |head: &Head| {
         let has_just_ended = head.attachments.last_writer == Some(vm.ended_for_snapshot());
         match domain.stamp.serial {

@@ -49,17 +49,23 @@ impl Files {
         Ok(text_of(&self.definition)?.contains(NAMESPACE))
     }
 
-    /// Whether one of the snapshots to which libvirt can revert the VM has the stamp with this serial number, or has
-    /// none either. With a disk on the network, that is only an internal one.
     pub fn has_snapshot_with(&self, serial: Option<u64>) -> Result<bool> {
+        Ok(!self.snapshots_with(serial)?.is_empty())
+    }
+
+    /// The names of the snapshots to which libvirt can revert the VM, and that have the stamp with this serial number, or
+    /// have none either. With a disk on the network, those are only internal ones.
+    pub fn snapshots_with(&self, serial: Option<u64>) -> Result<Vec<String>> {
+        let mut names = Vec::new();
         for entry in unless_missing(&self.snapshots, fs::read_dir(&self.snapshots))?.into_iter().flatten() {
-            let snapshot = text_of(&entry?.path())?;
+            let path = entry?.path();
+            let snapshot = text_of(&path)?;
             let is_alike = serial.map_or(!snapshot.contains(NAMESPACE), |it| snapshot.contains(&it.to_string()));
             if is_alike && !is_external(&snapshot) {
-                return Ok(true);
+                names.extend(path.file_stem().map(|name| name.to_string_lossy().into_owned()));
             }
         }
-        Ok(false)
+        Ok(names)
     }
 
     /// Whether its QEMU was started to load memory that was kept apart from the disks.

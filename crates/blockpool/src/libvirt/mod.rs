@@ -10,6 +10,7 @@ mod boot;
 mod departure;
 mod disk_xml;
 mod domain;
+mod early_snapshots;
 mod files;
 mod hook;
 mod newcomers;

@@ -10,7 +10,8 @@
 //! | `sent/UUID` | The serial number of the last stamp that was sent to libvirt |
 //! | `late/UUID` | Those of stamps that had not arrived when their runs ended, and so may reach a later run |
 //! | `earlier-save/UUID` | The identity of the managed save that the VM had when it came here, if any |
-//! | `shared/UUID` | The versions that the VM's read-only disks had when it came here |
+//! | `shared/UUID` | The versions that the VM's read-only disks had when it came here, or got them |
+//! | `unplugged/UUID` | The last tokens of the disks that had left the VM before it was migrated or restored here |
 //! | `overlays/UUID` | The local file that was last seen to lie on each of the VM's exports |
 //! | `uncopied/UUID` | The serial number of a stamp that no copy of the memory had when libvirt ceased to tell events |
 //! | `stand-ins/UUID` | The tokens of restores that failed under a release before 0.3.0 |
@@ -160,6 +161,14 @@ impl Ledger {
         put(&self.path("shared", vm), versions)
     }
 
+    pub fn unplugged(&self, vm: &Uuid) -> Result<BTreeMap<String, Token>> {
+        get(&self.path("unplugged", vm)).map(Option::unwrap_or_default)
+    }
+
+    pub fn note_unplugged(&self, vm: &Uuid, tokens: &BTreeMap<String, Token>) -> Result<()> {
+        put(&self.path("unplugged", vm), tokens)
+    }
+
     pub fn note_overlays(&self, domain: &Domain) -> Result<()> {
         if domain.overlays.is_empty() {
             return Ok(());
@@ -186,7 +195,9 @@ impl Ledger {
     /// Dismisses the VM's watcher too.
     pub fn forget_run(&self, vm: &Uuid) -> Result<()> {
         self.set_watcher(vm, None)?;
-        ["uncopied", "outrun", "shared", "earlier-save"].iter().try_for_each(|folder| remove(&self.path(folder, vm)))
+        ["uncopied", "outrun", "shared", "unplugged", "earlier-save"]
+            .iter()
+            .try_for_each(|folder| remove(&self.path(folder, vm)))
     }
 
     pub fn uncopied(&self, vm: &Uuid) -> Result<Option<u64>> {

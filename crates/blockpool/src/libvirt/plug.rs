@@ -28,13 +28,14 @@ pub async fn plug(config: &Path, vm: &str, request: &DiskXml, is_persistent: boo
 
     // The VM has had this disk before, if it has been unplugged. It then gets back what it has written.
     let earlier = Vec::from_iter(site.ledger.held(&uuid)?.into_iter().filter(|earlier| earlier.disk == *disk));
+    let own = Vec::from_iter(earlier.iter().map(|it| it.token).chain(site.ledger.unplugged(&uuid)?.remove(disk)));
     // They stay in the ledger until this has succeeded, since nothing else says whose the disk is.
-    for Held { token, .. } in &earlier {
+    for token in &own {
         operator.detach(disk, *token).await?;
     }
     operator.ensure_can_start(disk).await?;
     let head = operator.head_of(disk).await?;
-    let is_its_own = earlier.iter().any(|earlier| head.attachments.last_writer == Some(earlier.token));
+    let is_its_own = own.iter().flat_map(|it| [*it, it.retired()]).any(|it| head.attachments.last_writer == Some(it));
 
     let undo = RefCell::new(Vec::new());
     let note_undo = |token, parting| {

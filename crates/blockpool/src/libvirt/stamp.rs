@@ -6,12 +6,15 @@
 //! ```xml
 //! <attachments serial="…">
 //!   <disk name="vm1" token="…"/>
+//!   <unplugged name="scratch" token="…"/>
+//!   <shared name="apps" version="…"/>
 //!   <restore serial="…"><disk name="vm1" token="…"/></restore>  <!-- or <migration>, until the VM runs -->
 //! </attachments>
 //! ```
 
 use anyhow::{Context, Result, anyhow};
 use blockpool_block::Token;
+use blockpool_cluster::etcd::Versions;
 use quick_xml::Writer;
 use roxmltree::Node;
 use std::collections::BTreeMap;
@@ -28,6 +31,10 @@ pub struct Stamp {
     pub cannot_migrate: bool,
     /// By the names of the disks.
     pub tokens: BTreeMap<String, Token>,
+    /// The last tokens of the disks that had left the VM before a migration or a save.
+    pub unplugged: BTreeMap<String, Token>,
+    /// The versions that the VM's read-only disks had when it got them on this host.
+    pub shared: Versions,
 }
 
 /// What a save under a stamp leaves as a disk's last writer.
@@ -64,7 +71,7 @@ impl Way {
 
 impl Stamp {
     pub fn new(tokens: BTreeMap<String, Token>) -> Stamp {
-        Stamp { serial: Some(rand::random()), tokens, cannot_migrate: false }
+        Stamp { serial: Some(rand::random()), tokens, ..Stamp::default() }
     }
 
     pub fn is_element(node: &Node) -> bool {
@@ -80,15 +87,20 @@ impl Stamp {
 
     fn of(element: Node) -> Result<Stamp> {
         const DAMAGED: &str = "blockpool's element in the VM's metadata is damaged";
-        let entry = |node: Node| {
-            let (disk, token) = node.attribute("name").zip(node.attribute("token")).context("a disk has no token")?;
-            anyhow::Ok((disk.to_owned(), token.parse().map_err(|why| anyhow!("{why}"))?))
+        let entries = |tag: &str, key: &str| {
+            let entry = |node: Node| {
+                let (disk, token) = node.attribute("name").zip(node.attribute(key)).context("a disk has no token")?;
+                anyhow::Ok((disk.to_owned(), token.parse().map_err(|why| anyhow!("{why}"))?))
+            };
+            let nodes = element.children().filter(|it| it.has_tag_name(tag));
+            nodes.map(entry).collect::<Result<BTreeMap<String, Token>>>().context(DAMAGED)
         };
-        let disks = element.children().filter(|it| it.has_tag_name("disk"));
         Ok(Stamp {
             serial: element.attribute("serial").map(str::parse).transpose().context(DAMAGED)?,
             cannot_migrate: element.attribute("migrates") == Some("no"),
-            tokens: disks.map(entry).collect::<Result<_>>().context(DAMAGED)?,
+            tokens: entries("disk", "token")?,
+            unplugged: entries("unplugged", "token")?,
+            shared: entries("shared", "version")?.into_iter().map(|(name, version)| (name, version.0)).collect(),
         })
     }
 
@@ -111,6 +123,10 @@ impl Stamp {
         self.element(ELEMENT, None, "")
     }
 
+    pub fn to_xml_with_namespace(&self) -> Result<String> {
+        self.element(ELEMENT, Some(NAMESPACE), "")
+    }
+
     pub fn to_xml_with(&self, Announcement { way, from }: &Announcement) -> Result<String> {
         self.element(ELEMENT, Some(NAMESPACE), &from.element(way.tag(), None, "")?)
     }
@@ -123,9 +139,12 @@ impl Stamp {
             self.cannot_migrate.then_some(("migrates", "no")),
         ];
         writer.create_element(tag).with_attributes(attributes.into_iter().flatten()).write_inner_content(|writer| {
-            for (disk, token) in &self.tokens {
-                let attributes = [("name", &**disk), ("token", &token.to_string())];
-                writer.create_element("disk").with_attributes(attributes).write_empty()?;
+            let entries = (self.tokens.iter().map(|(disk, token)| ("disk", disk, "token", *token)))
+                .chain(self.unplugged.iter().map(|(disk, token)| ("unplugged", disk, "token", *token)))
+                .chain(self.shared.iter().map(|(name, version)| ("shared", name, "version", Token(*version))));
+            for (tag, name, key, value) in entries {
+                let attributes = [("name", &**name), (key, &value.to_string())];
+                writer.create_element(tag).with_attributes(attributes).write_empty()?;
             }
             io::Write::write_all(writer.get_mut(), more_xml.as_bytes())
         })?;

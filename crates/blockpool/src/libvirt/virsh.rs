@@ -93,6 +93,15 @@ pub fn remove_stamp_from_definition(vm: &Uuid) -> Result<(), VirshError> {
     run(&["metadata", "--config", "--domain", vm, "--uri", NAMESPACE, "--remove"], "").map(drop)
 }
 
+/// With the VM's passwords, which a redefinition would otherwise drop.
+pub fn snapshot_xml(vm: &Uuid, name: &str) -> Result<String, VirshError> {
+    run(&["snapshot-dumpxml", "--security-info", "--domain", vm, "--snapshotname", name], "")
+}
+
+pub fn redefine_snapshot(vm: &Uuid, xml: &str) -> Result<(), VirshError> {
+    run(&["snapshot-create", "--redefine", "--domain", vm, "--xmlfile", "/dev/stdin"], xml).map(drop)
+}
+
 /// With `is_persistent` the VM's definition gets the device too.
 pub fn attach_device(vm: &Uuid, xml: &str, is_persistent: bool) -> Result<(), VirshError> {
     let scope = if is_persistent { "--persistent" } else { "--live" };

@@ -2,6 +2,7 @@
 
 use super::admission::{bitmap_refusal, has_bitmaps};
 use super::domain::{Domain, Layer, Uuid};
+use super::early_snapshots::stamp_early_snapshots;
 use super::files::Files;
 use super::notes::{Stage, Unstarted};
 use super::stamp::Stamp;
@@ -30,6 +31,8 @@ const BLOCKED_AFTER_POLLS: u32 = 20;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// No event tells that a disk has got auto-reset.
 const GUARD_EVERY: Duration = Duration::from_secs(3);
+/// The rest of the watcher's work needs no etcd, and must go on without it.
+const ASK_ETCD_FOR: Duration = Duration::from_secs(10);
 
 /// The VM's earlier watcher ends.
 pub fn start(site: &Site, vm: &Uuid, root: &Path, may_be_incoming: bool) -> Result<()> {
@@ -164,6 +167,7 @@ impl Watcher<'_> {
         self.end_reservations().await?;
         let mut serial = self.catch_up(site.ledger.uncopied(vm)?)?;
         let files = Files::of(self.root, &live_domain(vm)?.name);
+        stamp_early_snapshots(site, vm, &files);
         // virsh doesn't say when it has begun to listen.
         let (mut may_have_missed, mut has_news, mut followed) = (true, true, None);
         while self.is_wanted()? {
@@ -193,6 +197,8 @@ impl Watcher<'_> {
                     if let Some(stamp) = stamp? {
                         if stamp.tokens != site.ledger.tokens(vm)? && self.is_wanted()? {
                             serial = restamp(site, vm, self.number)?;
+                        } else if stamp.serial == serial {
+                            self.add_shared_to(stamp)?;
                         }
                         unstamp_definition(vm, &files)?;
                     }
@@ -358,7 +364,31 @@ impl Watcher<'_> {
                 self.overlaid.remove(&token);
             }
         }
+        _ = timeout(ASK_ETCD_FOR, self.note_shared(&domain)).await;
         Ok(domain.stamp)
+    }
+
+    /// For the read-only disks that the VM has got or lost with no hook, such as CDs.
+    async fn note_shared(&self, domain: &Domain) -> Result<()> {
+        let (mut names, noted) = (self.site.shared_by(domain), self.site.ledger.shared_at_arrival(self.vm)?);
+        let mut versions = noted.clone();
+        versions.retain(|name, _| names.remove(&**name));
+        if !names.is_empty() {
+            versions.extend(self.site.operator().await?.versions_of(&names).await?);
+        }
+        if versions != noted && self.is_wanted()? {
+            self.site.ledger.note_shared(self.vm, &versions)?;
+        }
+        Ok(())
+    }
+
+    /// Only a revert reads those versions, so the serial number stays.
+    fn add_shared_to(&self, stamp: Stamp) -> Result<()> {
+        let shared = self.site.ledger.shared_at_arrival(self.vm)?;
+        if shared.iter().any(|(name, version)| stamp.shared.get(name) != Some(version)) && self.is_wanted()? {
+            virsh::set_stamp(self.vm, &Stamp { shared, ..stamp }.to_xml()?)?;
+        }
+        Ok(())
     }
 }
 
@@ -391,7 +421,12 @@ fn unstamp_definition(vm: &Uuid, files: &Files) -> Result<()> {
 }
 
 fn next_stamp(site: &Site, vm: &Uuid, watcher: u64) -> Result<Stamp> {
-    let stamp = Stamp { cannot_migrate: !virsh::gives_reasons(), ..Stamp::new(site.ledger.tokens(vm)?) };
+    let stamp = Stamp {
+        cannot_migrate: !virsh::gives_reasons(),
+        unplugged: site.ledger.unplugged(vm)?,
+        shared: site.ledger.shared_at_arrival(vm)?,
+        ..Stamp::new(site.ledger.tokens(vm)?)
+    };
     // The VM's end dismisses the watcher before it empties the ledger.
     ensure!(site.ledger.watcher(vm)? == Some(watcher), "VM {vm} has ended");
     site.ledger.note_sent(vm, stamp.serial).map(|()| stamp)

@@ -39,6 +39,8 @@ case $3 in
         [ ! -e busy ] || ln next.$$ waiting; while [ -e busy ]; do sleep 0.05; done; mv next.$$ metadata ;;
     dumpxml) echo "<domain><name>vm</name><uuid>$(cat uuid)</uuid><metadata>$(cat metadata)</metadata>"
         echo "$(cat actions)<devices>$(cat devices device)</devices></domain>" ;;
+    snapshot-dumpxml) cat "var/lib/libvirt/qemu/snapshot/vm/$last.xml" ;;
+    snapshot-create) cat >redefining; mv redefining "var/lib/libvirt/qemu/snapshot/vm/early.xml" ;;
     event) exec tail --follow=name events ;;
     attach-device) [ ! -e device ] || { echo 'error: the target is in use' >&2; exit 1; }; cat >device ;;
 esac

@@ -162,6 +162,8 @@ scripts! {
     #[ignore = "needs real libvirt"]
     revert_to_early_snapshot_resets_disk, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
+    saved_desktops_early_revert_resets_disk, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
     stalled_watcher_passes_memory_snapshot, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     upgrade_ends_retries, [Namespaces, Qemu], Fixed;
@@ -184,11 +186,11 @@ scripts! {
     #[ignore = "needs real libvirt"]
     early_save_to_file_is_lost, [Namespaces, Qemu], Open("the save has succeeded, and is refused for good");
     #[ignore = "needs real libvirt"]
-    revert_resumes_on_changed_shared_disk, [Namespaces, Qemu], Open("the memory is resumed on a changed disk");
+    revert_resumes_on_changed_shared_disk, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    replug_after_migration_resets_own_disk, [Namespaces, Qemu], Open("has never shut down, but its own disk is reset");
+    replug_after_migration_resets_own_disk, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     reinserted_cd_gives_errors, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    start_after_halting_snapshot_fails, [Namespaces, Qemu], Open("a start from the VM's own definition fails");
+    start_after_halting_snapshot_fails, [Namespaces, Qemu], Fixed;
 }

@@ -368,3 +368,58 @@ fn a_disk_is_let_go_once_its_overlay_is_whole_and_not_if_that_has_only_left_the_
     run_and_end_with("/overlay");
     cluster.ok(&format!("disk reset {}", DISKS[0]));
 }
+
+#[test]
+fn an_unplugged_disk_stays_its_vms_own_through_migrations_and_a_save_but_not_a_boot() {
+    let cluster = cluster_of_clones();
+    let [mut first, second, third] = [0, 1, 2].map(|host| Libvirt::new(&cluster, host, &DISKS[1..]));
+    let remaining = first.devices.clone();
+    first.add_disk(DISKS[0], &[]);
+    let mut metadata = first.start();
+    first.assert_writes(1);
+    first.devices = remaining;
+    for (source, destination) in [(&first, &second), (&second, &third)] {
+        destination.launch(Some("migrate"), &metadata).unwrap();
+        metadata = destination.finish_migration();
+        source.release("migrated");
+        wait_for_steps(source);
+    }
+    third.launch(Some("restore"), &third.save()).unwrap();
+    let plug_and_unplug = || {
+        third.blockpool(&["plug", "--target", "vdb", "--as", "vm", "--", VM, DISKS[0]]).succeeds();
+        fs::remove_file(third.folder.join("device")).unwrap();
+        bytes_of_disks(&cluster)[0]
+    };
+    assert_eq!(plug_and_unplug(), 1);
+
+    third.launch(Some("restore"), &third.save()).unwrap();
+    let dump = third.metadata();
+    third.release("shutdown");
+    third.launch(None, &dump).unwrap();
+    assert_eq!(plug_and_unplug(), 100);
+}
+
+#[test]
+fn a_snapshot_from_before_the_stamp_gets_one_so_that_a_revert_is_told_from_a_boot() {
+    let cluster = cluster_of_clones();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    // The stand-in for virsh calls the VM "vm", and the hook's calls have another name.
+    let [stored, as_hook_sees] = ["vm", VM].map(|name| format!("var/lib/libvirt/qemu/snapshot/{name}/early.xml"));
+    let xml = libvirt.xml("").replace("<domain>", "\n  <domain >").replace("</domain>", "\n  </domain>");
+    libvirt.put(&stored, &format!("<domainsnapshot>{xml}</domainsnapshot>"));
+    libvirt.start();
+    let snapshot = || fs::read_to_string(libvirt.folder.join(&stored)).unwrap();
+    wait_until("the snapshot has a stamp", || snapshot().contains("urn:blockpool"));
+    libvirt.put(&as_hook_sees, &snapshot());
+    libvirt.assert_writes(1);
+    libvirt.save();
+    wait_for_steps(&libvirt);
+    libvirt.calls(&snapshot().replace("<domainsnapshot>", "").replace("</domainsnapshot>", ""), &LAUNCH).unwrap();
+    assert_eq!(bytes_of_disks(&cluster)[0], 1);
+
+    libvirt.release("from-snapshot");
+    wait_for_steps(&libvirt);
+    libvirt.put(&format!("run/libvirt/qemu/{VM}.xml"), "<job type='none' async='start'/>");
+    libvirt.start();
+    assert_eq!(bytes_of_disks(&cluster)[0], 100);
+}

@@ -614,3 +614,40 @@ fn a_core_dump_and_a_pause_that_is_over_leave_the_stamp() {
         assert_eq!(libvirt.metadata_now(), stamp, "{state} {job}");
     }
 }
+
+#[test]
+fn a_revert_notices_that_a_read_only_disk_has_changed() {
+    let cluster = cluster();
+    for (host, is_inserted_later) in [false, true].into_iter().enumerate() {
+        let shared = format!("shared{host}");
+        cluster.ok(&format!("disk create {shared} --size 1MiB"));
+        let mut libvirt = Libvirt::new(&cluster, host, &DISKS[host..=host]);
+        let xml = libvirt.blockpool(&["xml", &shared, "--as", "vm"]).succeeds();
+        let device = xml.replace("@vm", "").replace("</disk>", "<readonly/></disk>");
+        if is_inserted_later {
+            let serial = libvirt.start().split("serial=").nth(1).unwrap().split('>').next().unwrap().to_owned();
+            libvirt.devices += &device;
+            libvirt.put("devices", &libvirt.devices);
+            libvirt.put("run/libvirt/qemu/vm.xml", "");
+            wait_until("the stamp names the disk", || libvirt.metadata_now().contains(&shared));
+            assert!(libvirt.metadata_now().contains(&serial));
+        } else {
+            libvirt.devices += &device;
+            libvirt.start();
+        }
+        let snapshot = libvirt.metadata();
+        let path = format!("var/lib/libvirt/qemu/snapshot/{VM}/before.xml");
+        libvirt.put(&path, &snapshot);
+        libvirt.release("from-snapshot");
+        libvirt.launch(None, &snapshot).unwrap();
+
+        libvirt.release("destroyed");
+        cluster.write(2, &shared, 0, &[1; 512]);
+        assert_refused(libvirt.launch(None, &snapshot), &format!("{shared} has changed"));
+        libvirt.start();
+        // Without the snapshot this is a boot from dumped XML.
+        libvirt.release("shutdown");
+        fs::remove_file(libvirt.folder.join(path)).unwrap();
+        libvirt.launch(None, &snapshot).unwrap();
+    }
+}
