@@ -8,6 +8,7 @@ use super::limits::{check_name, check_size};
 use super::unpack::{AS_IS, can_unpack, ensure_no_cut_vhd, unpack};
 use super::upgrade::ensure_old_daemons_have_ended;
 use super::volumes::{Stamp, open_afresh};
+use super::writers::ensure_no_writer;
 use super::{Content, Indexing, NameReuse, Operator, image_names};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_array::manifests::Manifest;
@@ -41,6 +42,7 @@ impl Operator {
         let stamp = Stamp::of(&file)?;
         let lock = known_bytes.map(|_| FileLock::take(&file, Access::ReadOnly));
         let (_lock, size_bytes) = (lock.transpose().with_context(|| shown.clone())?, known_bytes.unwrap_or(0));
+        ensure_no_writer(&file, Path::new(""), &shown)?;
         // A header in a device or in a disk's volume is a guest's (R33).
         let is_packed = known_bytes.is_none()
             || content == Content::RawOnly

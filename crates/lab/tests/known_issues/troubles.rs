@@ -9,7 +9,8 @@ scripts! {
     returned_etcd_is_still_blamed, [], Fixed;
     lost_path_keeps_writes_unlogged, [Root, Fuse], Open("although its peer had an idle array");
     #[ignore = "depends on a race or on the machine's speed"]
-    slowly_arriving_file_is_adopted, [], Open("a file that was still being downloaded is adopted");
+    slowly_arriving_file_is_adopted, [], Fixed;
+    stalled_download_is_taken_for_whole, [], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
     reopen_takes_disk_of_lapsed_holders, [Root, Namespaces], Open("a disk whose holders both run is reopened");
     second_drive_lets_reader_mix, [Qemu], Fixed;
