@@ -6,4 +6,11 @@ That breaks P32. Before the fix of [reopen-takes-lapsed-hosts-for-stopped](reope
 
 **Cause.** `plan_reopen` goes by the state that the disk had before the wait, and skips `ensure_gone` if a holder is to reopen the disk.
 
-**Open.** The script of this name shows it.
+**Fix.** The roll call also asks hosts that are no members. If the holder that is to reopen the disk has answered there that it holds the log, the disk doesn't wait for its holders, and is left alone unless it is damaged.
+If another host was chosen, `ensure_gone` refuses as before.
+
+Listing the disks again after the wait would also do, but the memberships can lapse again during that listing.
+
+**Test.** The script of this name.
+
+**Cost.** None.

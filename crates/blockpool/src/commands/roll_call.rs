@@ -213,6 +213,13 @@ impl RollCall {
         self.0.iter().any(|called| called.status.as_ref().is_ok_and(|status| status.id == host))
     }
 
+    /// Whether that very daemon has answered that it holds the log of this head.
+    pub fn has_log(&self, host: Incarnation, disk: DiskId, head: &Head) -> bool {
+        let answers = self.0.iter().filter_map(|called| called.status.as_ref().ok()).filter(|it| it.id == host);
+        let disks = answers.flat_map(|status| &status.host.disks).filter(|it| it.id == disk);
+        disks.flat_map(|disk| &disk.logs).any(|log| log.epoch == head.epoch)
+    }
+
     /// A member renews its lease, so it runs whether or not this machine can reach it. Any other host keeps its log too,
     /// until something shows that it has ended.
     pub fn ensure_gone(&self, holders: &[Incarnation]) -> Result<()> {

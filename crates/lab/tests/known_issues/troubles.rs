@@ -12,9 +12,9 @@ scripts! {
     slowly_arriving_file_is_adopted, [], Fixed;
     stalled_download_is_taken_for_whole, [], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
-    reopen_takes_disk_of_lapsed_holders, [Root, Namespaces], Open("a disk whose holders both run is reopened");
     second_drive_lets_reader_mix, [Qemu], Fixed;
     later_drive_lets_reader_mix, [Qemu], Fixed;
+    reopen_takes_disk_of_lapsed_holders, [Root, Namespaces], Fixed;
     returned_tcp_reader_is_awaited_for_ever, [], Open("has come back and hung up, but the next is refused");
     #[ignore = "depends on a race or on the machine's speed"]
     trim_waits_behind_its_batch, [LoopDevices], Open("the trim is never logged");
