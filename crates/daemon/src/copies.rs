@@ -123,6 +123,11 @@ impl Others for Asker {
     fn has_newcomer(&self) -> bool {
         self.roster.get().is_some_and(|roster| roster.borrow().hosts.iter().any(|host| self.is_newcomer(host)))
     }
+
+    fn visits(&self) -> Vec<VisitId> {
+        let roster = self.roster.get().map(|roster| roster.borrow().clone()).unwrap_or_default();
+        roster.hosts.iter().filter_map(|host| host.visit).collect()
+    }
 }
 
 /// A daemon may have started on a copy while this one was silent. Commands follow that one, so this one then stops

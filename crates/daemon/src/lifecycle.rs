@@ -354,7 +354,8 @@ async fn join(etcd: &Etcd, me: Incarnation, host: &HostConfig) -> anyhow::Result
         leaving: false,
         unshared: !host.sharing,
     };
-    let membership = etcd.join(LiveHost { member, name: host.name.clone(), address: host.advertised() });
+    let visit = until_etcd_answers(async || etcd.latest_visit().await).await?;
+    let membership = etcd.join(LiveHost { member, name: host.name.clone(), address: host.advertised(), visit });
     membership.members().wait_for(|roster| roster.hosts.iter().any(|live| live.member.id == me)).await?;
     Ok(membership)
 }

@@ -3,7 +3,7 @@
 //! A copy that is later than the latest visit has that too. Only a file that is made now tells it from the array.
 
 use super::directory::{Attributes, Directory};
-use super::visits::visit_file;
+use super::visits::{has_new_visit, visit_file};
 use blockpool_block::{Sight, VisitId};
 use std::io;
 use std::sync::{Mutex, OnceLock};
@@ -11,7 +11,7 @@ use std::sync::{Mutex, OnceLock};
 /// What the other running hosts say of a file that has just been made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sighting {
-    /// By a host whose directory is known to be the array.
+    /// By a host whose directory is known to be the array, or by one that has started there.
     Confirmed,
     /// All have answered, and those that see it have a new directory too. An absent host may still have the array.
     Agreed,
@@ -28,6 +28,8 @@ pub trait Others: Send + Sync {
     fn look_for(&self, trial: VisitId) -> Sighting;
     /// Whether a host runs that had no part in the last [`Sighting::Agreed`].
     fn has_newcomer(&self) -> bool;
+    /// For each, the latest visit that etcd had when it started.
+    fn visits(&self) -> Vec<VisitId>;
 }
 
 /// The latest verdicts. Later silence takes none back.
@@ -85,6 +87,12 @@ impl Trials {
         let trial = VisitId(rand::random());
         let sighting = directory.write_new(&visit_file(trial), &[]).map(|()| others.look_for(trial));
         _ = directory.remove(&visit_file(trial));
+        let sighting = sighting.map(|sighting| match sighting {
+            Sighting::Confirmed | Sighting::Denied => sighting,
+            // A daemon has started in this very directory, so all hosts follow it, also those that can't say so now.
+            _ if has_new_visit(directory, &others.visits()).unwrap_or(false) => Sighting::Confirmed,
+            _ => sighting,
+        });
         match sighting {
             Ok(answer @ (Sighting::Confirmed | Sighting::Agreed | Sighting::Denied)) => self.settle(directory, answer),
             // Those that have denied it no longer use their own.

@@ -5,7 +5,7 @@ use super::client::{decode, get};
 use super::endpoints::ONE_ROUND;
 use super::lease::{self, Lease};
 use super::{Etcd, EtcdError, keys};
-use blockpool_block::{Cell, HostId, Incarnation, Member};
+use blockpool_block::{Cell, HostId, Incarnation, Member, VisitId};
 use etcd_client::{Client, EventType, KeyValue, WatchOptions, WatchResponse};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -30,6 +30,8 @@ pub struct LiveHost {
     pub member: Member,
     pub name: String,
     pub address: SocketAddr,
+    /// The latest visit that etcd had when it started, which is usually its own (R19).
+    pub visit: Option<VisitId>,
 }
 
 /// The members of one cell, in order of id.

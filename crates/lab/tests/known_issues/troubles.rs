@@ -19,5 +19,5 @@ scripts! {
     #[ignore = "depends on a race or on the machine's speed"]
     trim_waits_behind_its_batch, [LoopDevices], Open("the trim is never logged");
     #[ignore = "depends on a race or on the machine's speed"]
-    dead_newcomer_stops_logging, [], Open("a durable flush waits for a dead host that holds nothing");
+    dead_newcomer_stops_logging, [], Fixed;
 }
