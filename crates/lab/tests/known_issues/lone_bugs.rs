@@ -72,7 +72,7 @@ scripts! {
     previews_array_cannot_go_to_new_machines, [Namespaces], Fixed;
     recovery_leaves_half_restored_folder, [], Fixed;
     reopen_all_skips_unwitnessed_head, [], Fixed;
-    restore_in_place_stops_at_replaced_volume, [], Open("the steps have deleted vm1, and then");
+    restore_in_place_stops_at_replaced_volume, [], Fixed;
     trim_waits_for_the_room_it_frees, [LoopDevices], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
     two_hosts_vouch_for_same_copy, [], Fixed;
