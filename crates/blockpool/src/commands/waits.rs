@@ -101,7 +101,10 @@ impl Wait {
             Trouble::Unfenced(_) => {
                 let vouch = |host| format!("if {host} is off, run `blockpool fence {host} --powered-off`, but ");
                 let look = "before you power anything off, see `blockpool status` for what that would lose";
-                self.hosts.first().map(vouch).unwrap_or_default() + look
+                // A copy from before that owner's start has no file by which it could be asked or marked.
+                let recover = "if the whole array has gone back, no fence helps, so empty etcd and run `blockpool recover \
+                               --allow-older`; otherwise, ";
+                self.hosts.first().map_or(recover.into(), vouch) + look
             }
             Trouble::WentBack { .. } => {
                 format!("check that every host has the right array mounted, or put the newer files back; {reopen}")

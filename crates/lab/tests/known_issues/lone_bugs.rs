@@ -14,7 +14,7 @@ scripts! {
     overtaken_recover_never_ends, [], Fixed;
     lone_host_cannot_reopen_plain_disk, [], Fixed;
     lost_index_hangs_all_clones, [], Fixed;
-    restored_array_lacks_session_to_fence, [], Open("the disk can't be reopened although its");
+    restored_array_lacks_session_to_fence, [], Fixed;
     idle_vm_never_frees_trimmed_space, [], Fixed;
     parallel_restores_abort_each_other, [], Fixed;
     readers_of_closed_disks_flood_etcd, [], Open("requests to etcd, and");
