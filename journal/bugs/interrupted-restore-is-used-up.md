@@ -16,5 +16,5 @@ and the count is the same. It counts again after it has ended the token, since a
 
 **Test.** The script of this name, `a_restore_whose_host_dies_after_started_can_be_repeated_unless_a_disk_was_written`, and the store's `the_logged_bytes_grow_with_each_batch_and_rescue_and_with_nothing_else`.
 
-**Cost.** Each restore flushes its disks, reads their headers and writes one key for each. If that takes over 20 s, it goes on without the note, and can't be repeated after a crash. Nor can it if etcd is lost too.
+**Cost.** Each restore flushes its disks, reads their headers and writes one key for each. If that fails or takes over 20 s, it goes on without the note, and [can't be repeated after a crash](unnoted-restore-is-used-up.md). The note is [also on the array](interrupted-restore-is-lost-with-etcd.md).
 A guest that ran but wrote nothing before its host died can be restored a second time, which its disks allow.

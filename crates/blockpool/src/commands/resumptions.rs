@@ -1,9 +1,9 @@
 //! A restore uses its saved memory up before the guest runs, and a host that then dies can't say that it never did.
 //! The disk can: the memory still fits it if it has taken no write since.
 
-use super::Operator;
 use super::stored::{Moment, Source, Tolerance};
 use super::vms::Parting;
+use super::{Operator, on_array};
 use anyhow::{Result, ensure};
 use blockpool_block::Token;
 use blockpool_cluster::etcd::Resumption;
@@ -17,15 +17,23 @@ impl Operator {
         if attachments.current.is_some_and(|it| it.token == token)
             && let Some(memory) = attachments.last_writer.filter(|last| *last != token)
         {
+            // A full array may take no notice, and etcd may be lost.
             self.etcd.note_resumption(record.id, &Resumption { token, memory, logged_bytes }).await?;
+            self.notices.keep_resumption(record.id, &format!("{}.{}.{logged_bytes}", token.0, memory.0)).await?;
         }
         Ok(())
     }
 
     /// The restore that has made this head's last writer, if nobody has told how its VM ended.
     pub(crate) async fn open_resumption(&self, disk: &str, head: &Head) -> Result<Option<Resumption>> {
-        let noted = self.etcd.resumption(self.disk(disk).await?.id).await?;
-        Ok(noted.filter(|it| head.attachments.last_writer == Some(it.token)))
+        let (id, is_open) =
+            (self.disk(disk).await?.id, |it: &Resumption| head.attachments.last_writer == Some(it.token));
+        if let Some(noted) = self.etcd.resumption(id).await?.filter(is_open) {
+            return Ok(Some(noted));
+        }
+        // Without a note the restore is refused, and that must still say why.
+        let notices = on_array(self.notices.resumptions(id)).await.unwrap_or_default();
+        Ok(notices.iter().filter_map(|notice| parse(notice)).find(is_open))
     }
 
     pub(crate) async fn is_unwritten_since(&self, disk: &str, resumption: Resumption) -> Result<bool> {
@@ -49,4 +57,10 @@ impl Operator {
         let (source, tolerance) = (Source::Cluster(self), Tolerance::default());
         Box::pin(Moment { source, name, snapshot: None, tolerance, bars: self.bars }.logged_bytes()).await
     }
+}
+
+fn parse(notice: &str) -> Option<Resumption> {
+    let numbers = notice.split('.').map(|number| number.parse().ok()).collect::<Option<Vec<u64>>>()?;
+    let [token, memory, logged_bytes] = numbers[..] else { return None };
+    Some(Resumption { token: Token(token), memory: Token(memory), logged_bytes })
 }

@@ -176,6 +176,10 @@ scripts! {
     #[ignore = "needs real libvirt"]
     interrupted_restore_is_used_up, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
+    interrupted_restore_is_lost_with_etcd, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    unnoted_restore_is_used_up, [Namespaces, Qemu], Open("no guest has run, but the save is refused");
+    #[ignore = "needs real libvirt"]
     migrated_reader_gets_other_content, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     replugged_disk_gives_errors, [Namespaces, Qemu], Fixed;
