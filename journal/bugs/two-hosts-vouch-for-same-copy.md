@@ -13,4 +13,4 @@ That holds only until a host joins that had no part in it. The trial is then rep
 
 **A wrong guess.** Letting an unproven host say nothing looked enough. But once all hosts had a new mount, none would ever be proven: each write would hold a trial, and nobody would deny a later copy.
 
-**What is left.** While the third host is no member, the two log into the copy. Nothing tells that from an array that has moved on purpose.
+**What is left.** While the third host was no member, the two [still logged into the copy](absent-host-lets-two-log-into-copy.md). They now do so only [if their former mount has failed](copy-passes-for-failed-mount.md).

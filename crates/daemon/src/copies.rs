@@ -3,7 +3,7 @@
 use blockpool_array::notices::Notices;
 use blockpool_array::{Array, Others, Sighting};
 use blockpool_block::{Incarnation, Sight, VisitId};
-use blockpool_cluster::etcd::{Etcd, LiveHost, Roster};
+use blockpool_cluster::etcd::{Etcd, HostEntry, LiveHost, Roster};
 use blockpool_cluster::links::HostClient;
 use blockpool_cluster::tls::Credentials;
 use blockpool_config::Managed;
@@ -122,6 +122,17 @@ impl Others for Asker {
 
     fn has_newcomer(&self) -> bool {
         self.roster.get().is_some_and(|roster| roster.borrow().hosts.iter().any(|host| self.is_newcomer(host)))
+    }
+
+    fn may_lack_a_host(&self) -> bool {
+        let (etcd, (sender, answer)) = (self.etcd.clone(), std::sync::mpsc::channel());
+        self.runtime.spawn(async move {
+            let both = async { tokio::try_join!(etcd.hosts(), etcd.members()) };
+            let (hosts, members) = timeout(ANSWER_WITHIN, both).await.ok()?.ok()?;
+            let is_member = |host: &HostEntry| members.iter().any(|live| live.member.id == host.id);
+            sender.send(hosts.iter().any(|host| !host.retired && !host.powered_off && !is_member(host))).ok()
+        });
+        answer.recv_timeout(ANSWER_WITHIN).unwrap_or(true)
     }
 
     fn visits(&self) -> Vec<VisitId> {

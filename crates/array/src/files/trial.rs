@@ -2,11 +2,16 @@
 //!
 //! A copy that is later than the latest visit has that too. Only a file that is made now tells it from the array.
 
-use super::directory::{Attributes, Directory};
-use super::visits::{has_new_visit, visit_file};
+use super::directory::{Attributes, Comparison, Directory};
+use super::visits::{has_new_visit, has_visit, visit_file};
 use blockpool_block::{Sight, VisitId};
+use std::fs::File;
 use std::io;
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
+
+/// A mount that is silent for so long is taken for failed, which may be why it was replaced.
+const FORMER_ANSWERS_WITHIN: Duration = Duration::from_secs(30);
 
 /// What the other running hosts say of a file that has just been made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +33,8 @@ pub trait Others: Send + Sync {
     fn look_for(&self, trial: VisitId) -> Sighting;
     /// Whether a host runs that had no part in the last [`Sighting::Agreed`].
     fn has_newcomer(&self) -> bool;
+    /// Unless every host is known to be a member, off or forgotten. It may block.
+    fn may_lack_a_host(&self) -> bool;
     /// For each, the latest visit that etcd had when it started.
     fn visits(&self) -> Vec<VisitId>;
 }
@@ -81,6 +88,20 @@ impl Trials {
         self.agreed.set(directory, false);
     }
 
+    /// Begins to find out whether `new` is only a new mount of the former directory.
+    pub fn compare(&self, former: &Arc<Directory>, new: &Directory) -> Option<Comparison> {
+        (self.confirmed.is_on(former) || self.agreed.is_on(former)).then_some(())?;
+        let (former, new) = (former.clone(), Directory::open(&new.path(), new.generation).ok()?);
+        let (differs, trial) = (Arc::<OnceLock<bool>>::default(), VisitId(rand::random()));
+        let comparison = Comparison { began: Instant::now(), differs: differs.clone() };
+        let compare = move || {
+            let is_made = File::create_new(former.join(visit_file(trial))).is_ok();
+            _ = differs.set(is_made && matches!(has_visit(&new, trial), Ok(false)));
+            _ = former.remove(&visit_file(trial));
+        };
+        std::thread::Builder::new().spawn(compare).ok().map(|_| comparison)
+    }
+
     /// Fails if the directory takes no file.
     pub fn hold(&self, directory: &Directory) -> io::Result<Sighting> {
         let Some(others) = self.others.get() else { return Ok(Sighting::NobodyKnows) };
@@ -89,9 +110,7 @@ impl Trials {
         _ = directory.remove(&visit_file(trial));
         let sighting = sighting.map(|sighting| match sighting {
             Sighting::Confirmed | Sighting::Denied => sighting,
-            // A daemon has started in this very directory, so all hosts follow it, also those that can't say so now.
-            _ if has_new_visit(directory, &others.visits()).unwrap_or(false) => Sighting::Confirmed,
-            _ => sighting,
+            _ => weigh(sighting, directory, &**others),
         });
         match sighting {
             Ok(answer @ (Sighting::Confirmed | Sighting::Agreed | Sighting::Denied)) => self.settle(directory, answer),
@@ -101,6 +120,23 @@ impl Trials {
         }
         sighting
     }
+}
+
+/// For a trial that nobody has confirmed or denied.
+fn weigh(sighting: Sighting, directory: &Directory, others: &dyn Others) -> Sighting {
+    let has_new_visit = has_new_visit(directory, &others.visits()).unwrap_or(false);
+    let is_open = sighting == Sighting::Silence || may_be_other_folder(directory) && others.may_lack_a_host();
+    match (is_open, has_new_visit) {
+        (false, _) => sighting,
+        (true, false) => Sighting::Silence,
+        // A daemon has started in this very directory, so all hosts follow it, also those that can't say so now.
+        (true, true) => Sighting::Confirmed,
+    }
+}
+
+pub(super) fn may_be_other_folder(directory: &Directory) -> bool {
+    let Some(Comparison { began, differs }) = &directory.comparison else { return false };
+    differs.get().copied().unwrap_or_else(|| began.elapsed() < FORMER_ANSWERS_WITHIN)
 }
 
 impl Verdict {
