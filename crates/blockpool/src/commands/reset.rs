@@ -38,9 +38,15 @@ impl Operator {
         if let Some(image) = &image {
             self.prepare_for_clones(image).await;
         }
+        let saves =
+            if if_attached == IfAttached::Refuse { self.etcd.versions_at_all_saves().await? } else { Vec::new() };
         let reset = async |disk: &DiskRecord| {
             let first = FirstLook::default();
-            let judge = async |head: &Head| match self.ensure_may_discard(disk, head, if_attached, &first).await {
+            let ensure_free = async |head: &Head| {
+                self.ensure_no_saved_reader(&disk.name, &saves).await?;
+                self.ensure_may_discard(disk, head, if_attached, &first).await
+            };
+            let judge = async |head: &Head| match ensure_free(head).await {
                 Ok(()) => Ok(Reset::Now),
                 Err(_) if head.switches.auto_reset && image.is_some() => Ok(Reset::Later),
                 Err(in_use) => Err(in_use),

@@ -2,9 +2,9 @@
 
 use super::Operator;
 use anyhow::{Context, Result, bail, ensure};
-use blockpool_block::{AttachmentChange, Standing, Token};
+use blockpool_block::{AttachmentChange, DiskId, Standing, Token};
 use blockpool_cluster::etcd::{Named, Versions};
-use blockpool_disk::{Command, CommandError, Head, MarkChange, VmMarks};
+use blockpool_disk::{Command, CommandError, Head, MarkChange, Tenure, VmMarks};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -25,6 +25,9 @@ pub struct Parting {
     /// The guest has run, although its token may still be only reserved.
     #[serde(default)]
     pub ends_reservation: bool,
+    /// The guest was restored, and may have written to other disks than it had then.
+    #[serde(default)]
+    pub closes_resumption: bool,
 }
 
 impl Parting {
@@ -45,6 +48,9 @@ impl Operator {
         if parting.ends_reservation {
             self.end_reservation(disk, token).await?;
         }
+        if parting.closes_resumption {
+            self.close_resumption(disk, token).await?;
+        }
         let began = Instant::now();
         while parting.marks.saved == Some(true)
             && self.attachments_of(disk).await?.standing(token) == Standing::Incoming
@@ -62,6 +68,16 @@ impl Operator {
             Ok((change, if is_last { MarkChange { saved, ..parting.marks } } else { MarkChange::NONE }))
         })
         .await
+    }
+
+    /// The guest of this token may have written to other disks, so its save is used up whatever this one shows.
+    pub(crate) async fn close_resumption(&self, disk: &str, token: Token) -> Result<()> {
+        if let Some(Named::Disk(record)) = self.find_name(disk).await?.map(|name| name.named)
+            && self.etcd.resumption(record.id).await?.is_some_and(|it| it.token == token)
+        {
+            self.etcd.forget_resumption(record.id).await?;
+        }
+        Ok(())
     }
 
     /// The guest of a restore is about to run, so its saved memory can't be resumed again.
@@ -146,6 +162,24 @@ impl Operator {
         dropped.retain(|name, _| !names.contains(&**name));
         let (older, dropped) = (sum(versions), sum(dropped));
         Ok([kept, kept ^ dropped, older, older ^ dropped])
+    }
+
+    /// Fails if one of these saves can still be restored, and its VM reads this disk by its plain name.
+    pub(super) async fn ensure_no_saved_reader(&self, name: &str, saves: &[(DiskId, Versions)]) -> Result<()> {
+        let readers = Vec::from_iter(saves.iter().filter_map(|(own, versions)| Some((*own, versions.get(name)?))));
+        if readers.is_empty() {
+            return Ok(());
+        }
+        let present = self.versions_of(&[name].into()).await?;
+        for (own, _) in readers.into_iter().filter(|(_, version)| present.get(name) == Some(version)) {
+            let head = self.contacts.witnessed_head(own).await?;
+            ensure!(
+                !head.is_some_and(|head| head.marks.saved && head.tenure != Tenure::Deleted),
+                "a saved VM reads disk {name}, and may need it as it is; shut that VM down, or if its save is gone, add \
+                 --force"
+            );
+        }
+        Ok(())
     }
 
     /// Each changes whenever its name gets another writer, or other content in one step.

@@ -2,7 +2,7 @@
 
 use super::domain::{Domain, Layer, Uuid};
 use super::files::Files;
-use super::notes::{Stage, Unstarted};
+use super::notes::{Restored, Stage, Unstarted};
 use super::stamp::{Announcement, Way};
 use super::wanted::Wanted;
 use super::{admission, announcing, departure, save_file, watch};
@@ -68,6 +68,10 @@ async fn arrive(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Files, 
         site.ledger.note_unplugged(vm, &domain.stamp.unplugged)?;
     }
 
+    if saved.is_some() {
+        site.ledger.note_restored(vm, &Restored::On(wanted.iter().map(|it| it.disk.clone()).collect()))?;
+    }
+
     let managed_save = saved.and_then(|_| save_file::identity_if_restored(&files.managed_save));
     // Every disk is judged before the first is changed, so that a refusal changes nothing.
     let judge = async |wanted: &Wanted| {
@@ -99,8 +103,11 @@ async fn arrive(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Files, 
             None => is_snapshots && has_just_ended,
         }
     };
-    let discards_save = |head: &Head| head.marks.saved && head.switches.auto_reset && !is_revert(head);
-    if may_defer && announcement.is_none() && verdicts.iter().any(|it| discards_save(&it.head)) {
+    let discards_kept = |(wanted, Verdict { head, .. }): (&Wanted, &Verdict)| {
+        let is_needed = head.marks.saved || head.marks.overlaid && wanted.layer != Layer::Backing;
+        is_needed && head.switches.auto_reset && !is_revert(head)
+    };
+    if may_defer && announcement.is_none() && wanted.iter().zip(&verdicts).any(discards_kept) {
         return site.ledger.note_unstarted(vm, &Unstarted { stage: Stage::Deferred, ..Unstarted::default() });
     }
 

@@ -3,7 +3,7 @@
 use super::admission::GUESSED_VERSION;
 use super::domain::{Domain, Layer, Uuid};
 use super::files::Files;
-use super::notes::Stage;
+use super::notes::{Restored, Stage};
 use super::save_file::{identity_of, stamp_for_unstamped};
 use super::stamp::{SaveNames, Stamp};
 use super::wanted::Wanted;
@@ -56,7 +56,18 @@ pub async fn release(site: &Site, domain: &Domain, files: &Files, reason: &str) 
         // The watcher removes the announcement as soon as the restore has ended.
         Stage::Resumed => reason == "failed" && domain.announcement.is_some(),
     };
-    end_run(site, &domain.uuid, has_never_run, |held| step_for(site, domain, held, reason, name_of_save(held))).await
+    let closes_resumption = site.has_outgrown_restore(domain).unwrap_or(true);
+    let was_saving = new_save.is_some() || site.ledger.was_saving(&domain.uuid);
+    let step = |held: &Held| match step_for(site, domain, held, reason, name_of_save(held)) {
+        Step::Part(mut parting) => {
+            if parting.may_be_saved && was_saving {
+                parting.marks.saved = Some(true);
+            }
+            Step::Part(Parting { closes_resumption, ..parting })
+        }
+        step => step,
+    };
+    end_run(site, &domain.uuid, has_never_run, step).await
 }
 
 /// The VM may have got a disk too shortly before its save for the watcher to see that.
@@ -92,7 +103,12 @@ async fn version_of_shared(site: &Site, domain: &Domain) -> u64 {
 
 /// A run has left tokens if the hook was not told of its end. That may have been the save which is now to be restored.
 pub async fn end_earlier_run(site: &Site, vm: &Uuid, saved: Option<&Stamp>) -> Result<()> {
-    let step = |held: &Held| Parting { last_writer: saved.and_then(|it| unconfirmed(it, held)), ..Parting::default() };
+    let closes_resumption = matches!(site.ledger.restored(vm)?, Some(Restored::MayHaveWrittenElsewhere));
+    let step = |held: &Held| Parting {
+        last_writer: saved.and_then(|it| unconfirmed(it, held)),
+        closes_resumption,
+        ..Parting::default()
+    };
     end_run(site, vm, |stage| matches!(stage, Stage::Restoring | Stage::Copying), |held| Step::Part(step(held))).await
 }
 

@@ -23,7 +23,7 @@ pub struct Domain {
     /// The names of all its disks in the VM.
     pub targets: Vec<String>,
     pub writable_targets: Vec<String>,
-    /// By an export's name, the local file that lies directly on it.
+    /// By a local file, the export that it rests on, directly or through other files.
     pub overlays: BTreeMap<String, String>,
     /// The local files that libvirt knows to have no backing store.
     pub whole_files: Vec<String>,
@@ -84,7 +84,14 @@ impl Domain {
         let writable_targets = disks.filter(|disk| child(*disk, "readonly").is_none()).filter_map(target).collect();
         let stores = nodes.filter(|node| node.has_tag_name("backingStore"));
         let file_on = |store: Node| attribute_of(store.parent_element()?, "source", "file");
-        let overlays = stores.clone().filter_map(|it| attribute_of(it, "source", "name").zip(file_on(it))).collect();
+        let exports = stores.clone().filter_map(|store| Some((store, attribute_of(store, "source", "name")?)));
+        let overlays = exports
+            .flat_map(|(store, export)| {
+                let chain = store.ancestors().take_while(|node| node.has_tag_name("backingStore"));
+                chain.filter_map(file_on).map(move |file| (file, export.clone()))
+            })
+            .filter(|(_, export)| export.contains('@'))
+            .collect();
         let whole_files = stores.filter(|store| !store.has_children()).filter_map(file_on).collect();
         let metadata = child(root, "metadata");
         let element = metadata.and_then(|metadata| metadata.children().find(Stamp::is_element));

@@ -79,6 +79,10 @@ impl Files {
         Ok(text_of(&self.status)?.contains(" async='start'") && !self.qemu_has("-loadvm")?)
     }
 
+    pub fn is_saving(&self) -> Result<bool> {
+        Ok(text_of(&self.status)?.contains(" async='save'"))
+    }
+
     fn qemu_has(&self, argument: &str) -> Result<bool> {
         let Ok(pid) = text_of(&self.pid)?.trim().parse() else { return Ok(false) };
         has_argument(pid, argument)

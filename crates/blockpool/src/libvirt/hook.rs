@@ -17,6 +17,7 @@ enum Call<'a> {
     Prepare,
     Start,
     Started,
+    Stopped,
     Release { reason: &'a str },
     Reconnect,
 }
@@ -30,6 +31,7 @@ pub async fn hook(config: &Path, files: &Files, operation: &str, reason: &str) -
         "prepare" => Call::Prepare,
         "start" => Call::Start,
         "started" => Call::Started,
+        "stopped" => Call::Stopped,
         "release" => Call::Release { reason },
         "reconnect" => Call::Reconnect,
         _ => return Ok(None),
@@ -37,7 +39,7 @@ pub async fn hook(config: &Path, files: &Files, operation: &str, reason: &str) -
     match answer(config, files, call, &xml).await {
         // libvirt would kill the running VM, or delete the managed save. `restore` fails only for XML that can't be read,
         // which `prepare` then refuses.
-        Err(error) if matches!(call, Call::Reconnect | Call::Restore) => {
+        Err(error) if matches!(call, Call::Reconnect | Call::Restore | Call::Stopped) => {
             log(&format!("{error:#}"));
             Ok(None)
         }
@@ -95,6 +97,9 @@ async fn answer(config: &Path, files: &Files, call: Call<'_>, xml: &str) -> Resu
         Call::Prepare => arrival::prepare(&site, &domain, &wanted?, files).await?,
         Call::Start => arrival::start(&site, &domain, &wanted?, files).await?,
         Call::Started => arrival::started(&site, &domain, &wanted?, files).await?,
+        // libvirt may not give the reason afterwards, and has removed its status by then.
+        Call::Stopped if files.is_saving()? => site.ledger.note_saving(&domain.uuid)?,
+        Call::Stopped => {}
         Call::Reconnect => {
             watch::start(&site, &domain.uuid, files.root(), true)?;
             resume_retries(&site)?;

@@ -12,7 +12,9 @@
 //! | `earlier-save/UUID` | The identity of the managed save that the VM had when it came here, if any |
 //! | `shared/UUID` | The versions that the VM's read-only disks had when it came here, or got them |
 //! | `unplugged/UUID` | The last tokens of the disks that had left the VM before it was migrated or restored here |
-//! | `overlays/UUID` | The local file that was last seen to lie on each of the VM's exports |
+//! | `restored/UUID` | The disks that the VM was restored on, or that it has had others since |
+//! | `saving/UUID` | That libvirt was saving the VM when its QEMU ended |
+//! | `overlays/UUID` | The local files that have been seen to rest on the VM's exports |
 //! | `uncopied/UUID` | The serial number of a stamp that no copy of the memory had when libvirt ceased to tell events |
 //! | `stand-ins/UUID` | The tokens of restores that failed under a release before 0.3.0 |
 
@@ -23,7 +25,7 @@ use anyhow::Result;
 use blockpool_block::Token;
 use blockpool_cluster::etcd::Versions;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 
 /// Each is from another run of the VM, and a call to libvirt outlasts far fewer runs.
@@ -43,7 +45,7 @@ pub enum Stage {
     /// The guest may run before `started` is called.
     #[default]
     Booting,
-    /// A boot would discard what a save needs, so it gets its disks only at `start`, after libvirt's own checks.
+    /// A boot would discard what a save or an overlay needs, so it gets its disks only at `start`, after libvirt's own checks.
     Deferred,
     /// The guest can't run before `started` has succeeded.
     Restoring,
@@ -53,6 +55,13 @@ pub enum Stage {
     Copying,
     /// The guest has run with reserved tokens: after such a migration, or since libvirt died before it called `started`.
     Running,
+}
+
+/// A used save is given back if the disks that it was restored on show no write. That proves nothing once the VM has others.
+#[derive(Serialize, Deserialize)]
+pub enum Restored {
+    On(BTreeSet<String>),
+    MayHaveWrittenElsewhere,
 }
 
 #[derive(Deserialize)]
@@ -161,6 +170,22 @@ impl Ledger {
         put(&self.path("shared", vm), versions)
     }
 
+    pub fn restored(&self, vm: &Uuid) -> Result<Option<Restored>> {
+        get(&self.path("restored", vm))
+    }
+
+    pub fn note_restored(&self, vm: &Uuid, restored: &Restored) -> Result<()> {
+        put(&self.path("restored", vm), restored)
+    }
+
+    pub fn note_saving(&self, vm: &Uuid) -> Result<()> {
+        put(&self.path("saving", vm), &())
+    }
+
+    pub fn was_saving(&self, vm: &Uuid) -> bool {
+        self.path("saving", vm).exists()
+    }
+
     pub fn unplugged(&self, vm: &Uuid) -> Result<BTreeMap<String, Token>> {
         get(&self.path("unplugged", vm)).map(Option::unwrap_or_default)
     }
@@ -178,10 +203,10 @@ impl Ledger {
         put(&self.path("overlays", &domain.uuid), &overlays)
     }
 
-    /// Whether the overlay that this run has had on the disk needs it no more, as after `virsh blockpull`.
+    /// Whether an overlay that this run has had on the disk needs it no more, as after `virsh blockpull`.
     pub fn has_whole_overlay(&self, domain: &Domain, disk: &str) -> bool {
         let mut overlays = self.overlays(&domain.uuid).unwrap_or_default().into_iter();
-        overlays.any(|(export, file)| export.split('@').next() == Some(disk) && domain.whole_files.contains(&file))
+        overlays.any(|(file, export)| export.split('@').next() == Some(disk) && domain.whole_files.contains(&file))
     }
 
     pub fn forget_overlays(&self, vm: &Uuid) -> Result<()> {
@@ -195,7 +220,7 @@ impl Ledger {
     /// Dismisses the VM's watcher too.
     pub fn forget_run(&self, vm: &Uuid) -> Result<()> {
         self.set_watcher(vm, None)?;
-        ["uncopied", "outrun", "shared", "unplugged", "earlier-save"]
+        ["uncopied", "outrun", "shared", "unplugged", "restored", "saving", "earlier-save"]
             .iter()
             .try_for_each(|folder| remove(&self.path(folder, vm)))
     }

@@ -1,6 +1,7 @@
 //! Which of a VM's disks the hook has to attach.
 
 use super::domain::{Access, Domain, Layer, Source};
+use super::notes::Restored;
 use crate::manager::site::Site;
 use anyhow::{Result, bail, ensure};
 use std::collections::BTreeSet;
@@ -42,6 +43,14 @@ impl Site {
     pub fn misses_writes_of(&self, domain: &Domain) -> bool {
         let is_ours = |target| self.named_sources(domain).any(|it| it.target.as_ref() == Some(target));
         !domain.writable_targets.iter().all(is_ours)
+    }
+
+    /// Whether the VM was restored, and has been seen to have a writable disk that it didn't have then.
+    pub fn has_outgrown_restore(&self, domain: &Domain) -> Result<bool> {
+        let Some(restored) = self.ledger.restored(&domain.uuid)? else { return Ok(false) };
+        let Restored::On(disks) = restored else { return Ok(true) };
+        let has_other = self.named_sources(domain).any(|it| it.layer.is_written() && !disks.contains(&it.disk));
+        Ok(has_other || self.misses_writes_of(domain))
     }
 
     /// The disks and images that the VM reads by their plain names, and so has no token of.

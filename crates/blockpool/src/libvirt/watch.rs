@@ -4,7 +4,7 @@ use super::admission::{bitmap_refusal, has_bitmaps};
 use super::domain::{Domain, Layer, Uuid};
 use super::early_snapshots::stamp_early_snapshots;
 use super::files::Files;
-use super::notes::{Stage, Unstarted};
+use super::notes::{Restored, Stage, Unstarted};
 use super::stamp::Stamp;
 use super::virsh::{self, Event, Events, Pause, VirshError};
 use super::wanted::Wanted;
@@ -73,6 +73,8 @@ pub async fn watch(config: &Path, vm: &Uuid, root: &Path, number: u64, may_be_in
         left: BTreeSet::new(),
         unmarked: BTreeSet::new(),
         overlaid: BTreeSet::new(),
+        has_closed_restore: false,
+        lacks_versions: false,
         unguarded: Vec::new(),
         guard_at: Instant::now(),
     };
@@ -104,6 +106,10 @@ struct Watcher<'a> {
     unmarked: BTreeSet<Token>,
     /// The tokens whose disks this process has marked so.
     overlaid: BTreeSet<Token>,
+    /// This process has made sure that the save which the VM came from is never given back.
+    has_closed_restore: bool,
+    /// etcd has yet to tell the version of a read-only disk that the VM has got.
+    lacks_versions: bool,
     /// The disks that the VM writes, if it restarts at a poweroff.
     unguarded: Vec<String>,
     /// When to ask next whether one of those has auto-reset.
@@ -206,7 +212,7 @@ impl Watcher<'_> {
                 }
                 event = events.next() => Some(event),
             };
-            has_news = event.is_some() || may_have_missed;
+            has_news = event.is_some() || may_have_missed || self.lacks_versions;
             match event {
                 _ if !self.is_wanted()? => {}
                 None if may_have_missed => (serial, may_have_missed) = (self.catch_up(serial)?, false),
@@ -340,6 +346,13 @@ impl Watcher<'_> {
         site.ledger.note_overlays(&domain)?;
         let unguarded = wanted.iter().filter(|it| domain.restarts_on_poweroff && it.layer.is_written());
         self.unguarded = unguarded.map(|it| it.disk.clone()).collect();
+        if !self.has_closed_restore && site.has_outgrown_restore(&domain)? {
+            site.ledger.note_restored(vm, &Restored::MayHaveWrittenElsewhere)?;
+            for (disk, token) in &held {
+                site.operator().await?.close_resumption(disk, *token).await?;
+            }
+            self.has_closed_restore = true;
+        }
         for Wanted { disk, name, layer } in wanted {
             let mut own = held.get(&disk).copied();
             if self.may_replace(own)
@@ -364,7 +377,7 @@ impl Watcher<'_> {
                 self.overlaid.remove(&token);
             }
         }
-        _ = timeout(ASK_ETCD_FOR, self.note_shared(&domain)).await;
+        self.lacks_versions = !matches!(timeout(ASK_ETCD_FOR, self.note_shared(&domain)).await, Ok(Ok(())));
         Ok(domain.stamp)
     }
 

@@ -164,6 +164,20 @@ scripts! {
     #[ignore = "needs real libvirt"]
     saved_desktops_early_revert_resets_disk, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
+    rollout_resets_what_saved_vm_reads, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    rollout_resets_saved_persistent_clone, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    failed_start_resets_overlays_base, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    pulled_chain_pins_disk, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    used_save_is_restored_under_later_overlay, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    used_save_is_restored_after_blockcopy, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    replug_after_save_resets_own_disk, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
     stalled_watcher_passes_memory_snapshot, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     upgrade_ends_retries, [Namespaces, Qemu], Fixed;

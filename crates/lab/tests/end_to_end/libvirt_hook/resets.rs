@@ -423,3 +423,71 @@ fn a_snapshot_from_before_the_stamp_gets_one_so_that_a_revert_is_told_from_a_boo
     libvirt.start();
     assert_eq!(bytes_of_disks(&cluster)[0], 100);
 }
+
+#[test]
+fn a_boot_that_libvirt_gives_up_before_qemu_keeps_an_overlays_base() {
+    let cluster = cluster_of_clones();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.start();
+    libvirt.assert_writes(1);
+    let overlaid =
+        libvirt.xml("").replace("<source", "<backingStore><source").replace("</source>", "</source></backingStore>");
+    libvirt.release_with(&overlaid, "shutdown");
+    wait_for_steps(&libvirt);
+    libvirt.release_with(&libvirt.calls(&libvirt.xml(""), &["prepare"]).unwrap(), "failed");
+    assert_eq!(bytes_of_disks(&cluster)[0], 1);
+    libvirt.start();
+    assert_eq!(bytes_of_disks(&cluster)[0], 100);
+}
+
+#[test]
+fn a_disk_is_let_go_once_the_top_of_its_chain_is_whole() {
+    let cluster = cluster_of_clones();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let backing = libvirt.devices.replace("<disk ", "<backingStore ").replace("</disk>", "</backingStore>");
+    libvirt.devices =
+        format!("<disk><source file='/top'/><backingStore><source file='/lower'/>{backing}</backingStore></disk>");
+    libvirt.start();
+    libvirt.devices = "<disk><source file='/top'/><backingStore/></disk>".into();
+    libvirt.release("shutdown");
+    wait_for_steps(&libvirt);
+    cluster.ok(&format!("disk reset {}", DISKS[0]));
+}
+
+#[test]
+fn a_save_for_which_libvirt_gives_no_reason_keeps_a_disk_without_auto_reset() {
+    let cluster = cluster_of_clones();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[1..]);
+    let reset = format!("disk reset {}", DISKS[1]);
+    let run_and_end = |reason, job| {
+        libvirt.start();
+        libvirt.put(&format!("run/libvirt/qemu/{VM}.xml"), &format!("<job type='none' async='{job}'/>"));
+        libvirt.release(reason);
+        wait_for_steps(&libvirt);
+    };
+    for reason in ["-", "crashed"] {
+        run_and_end(reason, "save");
+        assert!(cluster.fails(&reset).contains("a saved VM may need"));
+        run_and_end(reason, "none");
+        cluster.ok(&reset);
+    }
+}
+
+#[test]
+fn a_disk_that_a_saved_vm_reads_is_kept_until_that_has_run_again() {
+    let cluster = cluster_of_clones();
+    cluster.ok(&format!("disk snapshot {} before", DISKS[1]));
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[1..]);
+    libvirt.devices = libvirt.devices.replace("@vm", "").replace("</disk>", "<readonly/></disk>");
+    libvirt.add_disk(DISKS[0], &[]);
+    libvirt.start();
+    let saved = libvirt.save();
+    wait_for_steps(&libvirt);
+    for command in ["disk reset --clones-of v100 --to v101".into(), format!("disk revert {} before", DISKS[1])] {
+        assert!(cluster.fails(&command).contains("a saved VM reads"));
+    }
+    libvirt.launch(Some("restore"), &saved).unwrap();
+    libvirt.release("shutdown");
+    wait_for_steps(&libvirt);
+    cluster.ok(&format!("disk reset {}", DISKS[1]));
+}

@@ -651,3 +651,30 @@ fn a_revert_notices_that_a_read_only_disk_has_changed() {
         libvirt.launch(None, &snapshot).unwrap();
     }
 }
+
+#[test]
+fn a_used_save_stays_refused_if_its_guest_has_got_another_disk() {
+    let cluster = cluster();
+    cluster.ok("disk create other --size 1MiB");
+    let local = "<disk><source file='/local'/><target dev='vdb'/></disk>";
+    for (host, is_seen_by_watcher) in [false, true].into_iter().enumerate() {
+        let mut libvirt = Libvirt::new(&cluster, host, &DISKS[host..=host]);
+        libvirt.start();
+        let saved = libvirt.save();
+        libvirt.launch(Some("restore"), &saved).unwrap();
+        if is_seen_by_watcher {
+            // The stamp gets this disk's token once the watcher has been through the new XML. Then the host dies.
+            cluster.ok(&format!("disk attach other --host host-{host} --as vm"));
+            libvirt.add_disk("other", &["--target", "vdb"]);
+            libvirt.put("devices", &libvirt.devices);
+            libvirt.put("run/libvirt/qemu/vm.xml", "");
+            libvirt.metadata();
+        } else {
+            libvirt.devices += local;
+            libvirt.release_with(&libvirt.xml(&libvirt.metadata()), "crashed");
+            wait_until("the disk is detached", || is_detached(&cluster));
+        }
+        let elsewhere = Libvirt::new(&cluster, 2, &DISKS[host..=host]);
+        assert_refused(elsewhere.launch(Some("restore"), &saved), CHANGED);
+    }
+}
