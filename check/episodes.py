@@ -960,7 +960,7 @@ def _cut_power(rig):
     return since
 
 
-def _power_cut(rig, is_calm=False, staying_off=None):
+def _power_cut(rig, is_calm=False, staying_off=None, is_holder=False):
     lab = rig.lab
     rig.settle()
     time.sleep(12 if is_calm else rig.draw.uniform(0, 3))
@@ -969,8 +969,8 @@ def _power_cut(rig, is_calm=False, staying_off=None):
         lab.start(*lab.etcd, *(host for host in lab.hosts if host != staying_off))
         _probe(rig, P.WAITS, rig.draw.sample(rig.disks, 2), seconds=2)
         rig.put_on_trial()
-        if staying_off:  # That lets the reopen give the host's log up, and fences nothing.
-            rig.must_run([P.STAYS_OFF], "forget", staying_off, "--keep-certificate")
+        if is_holder:  # It might only be cut off, and still have the last writes.
+            rig.must_run([P.STAYS_OFF], "fence", staying_off, "--powered-off")
         rig.reopen(rig.disks, since, is_calm=is_calm)
     rig.start_guests()
 
@@ -989,7 +989,7 @@ def power_cut(rig):
 
 @episode(FILES)
 def host_stays_off(rig):
-    """After a power cut one owner doesn't come back."""
+    """An owner is the first to lose power, and doesn't come back with the others. After a second power cut another stays off."""
     rig.up()
     rig.usual_disks()
     rig.boot()
@@ -997,6 +997,7 @@ def host_stays_off(rig):
     host = rig.holders(rig.plain()[0])[0]
     rig.must_drain([P.DRAINED])  # So it has been writing back.
     rig.avoid(host)
+    rig.lab.power_off(host)
     _power_cut(rig, staying_off=host)
     since = rig.record.count
     rig.set_habits(patience=5, moves=0.15)
@@ -1004,6 +1005,14 @@ def host_stays_off(rig):
     if rig.lab.backend == "mount":  # On a local file system, a dead writer is known to be over.
         _check_unfenced(rig, [disk for disk in rig.disks if disk not in rig.plain()[1:]], since)
     rig.must_run([P.STAYS_OFF], "fence", host, "--powered-off")
+    rig.must_drain([P.STAYS_OFF])
+    rig.lab.start(host)
+    rig.avoid()
+    rig.hold_still()
+    host = rig.holders(rig.plain()[0])[0]
+    rig.avoid(host)
+    _power_cut(rig, staying_off=host, is_holder=True)
+    rig.settle([P.RECOVERS, P.STAYS_OFF])
     rig.must_drain([P.STAYS_OFF])
     rig.lab.start(host)
     rig.avoid()
