@@ -997,6 +997,7 @@ def host_stays_off(rig):
     host = rig.holders(rig.plain()[0])[0]
     rig.must_drain([P.DRAINED])  # So it has been writing back.
     rig.avoid(host)
+    rig.set_habits(patience=5)
     rig.lab.power_off(host)
     _power_cut(rig, staying_off=host)
     since = rig.record.count
@@ -1012,6 +1013,7 @@ def host_stays_off(rig):
     host = rig.holders(rig.plain()[0])[0]
     rig.avoid(host)
     _power_cut(rig, staying_off=host, is_holder=True)
+    rig.set_habits(patience=5)
     rig.settle([P.RECOVERS, P.STAYS_OFF])
     rig.must_drain([P.STAYS_OFF])
     rig.lab.start(host)
