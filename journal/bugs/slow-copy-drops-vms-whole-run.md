@@ -9,7 +9,7 @@ That breaks P139: such a copy is as after a power cut, or is refused. The export
 **Fix.** A sweep keeps an earlier epoch's `.epoch` file while any of its files is needed, and the newest earlier one in any case. Such a copy is then refused without `--allow-older`.
 Refusing every open head with batches and no record would also refuse sound snapshots from an epoch's first 4 s.
 
-**What is left.** The copy still passes if, between its head and the rest, a later epoch has written and ended too, and all of that epoch's files have been cleaned away.
+**What it left** was [slow-copy-outlasts-reset](slow-copy-outlasts-reset.md).
 
 **Test.** The script of this name, which failed before.
 

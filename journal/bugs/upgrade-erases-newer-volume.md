@@ -12,4 +12,4 @@ That breaks P15 and P167: the upgrade is to change nothing if a disk is an old c
 
 **Cost.** A site that has lost its etcd, and has had a power cut, may need that option.
 
-**What is left.** The check doesn't cover a full clone, whose volume didn't begin empty.
+**What it left** was [full clones](upgrade-erases-full-clones-writes.md).

@@ -11,6 +11,9 @@ use crate::view::View;
 use blockpool_block::{DiskId, Folder, FolderOp};
 use std::collections::BTreeSet;
 
+/// So many may write and end while one folder is being copied. Each leaves an empty file.
+const REMEMBERED_EPOCHS: usize = 16;
+
 /// Records a position that counts outside its segment (D3), and deletes the record that it `replaces`.
 ///
 /// A record is an empty file, so this takes two ops and no space.
@@ -54,7 +57,8 @@ pub async fn delete_unneeded(io: &impl Io, epoch: Epoch, counted: &View) -> Resu
     let record = |file: &File| if let File::Record(position) = file { Some(*position) } else { None };
     let newest_record = listed.iter().filter_map(record).filter(|record| record.epoch == epoch).max();
     // A slow copy may have taken an earlier head, and miss that epoch's records. Only this file then shows that.
-    let last_recorded = listed.iter().rfind(|file| matches!(file, File::Epoch(other) if is_earlier(*other)));
+    let recorded = listed.iter().rev().filter(|file| matches!(file, File::Epoch(other) if is_earlier(*other)));
+    let last_recorded = Vec::from_iter(recorded.take(REMEMBERED_EPOCHS));
     let is_in_use = |other| needed.files.iter().any(|file| matches!(file, File::Numbered(it) if it.epoch == other));
     let may_go = |file: &&File| match **file {
         // A reset must leave no copies of what it has discarded.
@@ -65,7 +69,7 @@ pub async fn delete_unneeded(io: &impl Io, epoch: Epoch, counted: &View) -> Resu
         File::Header(position) if position.epoch == epoch => position < counted.position(),
         File::Record(position) if position.epoch == epoch => Some(position) < newest_record,
         File::Numbered(file) => is_earlier(file.epoch),
-        File::Epoch(other) => is_earlier(other) && Some(*file) != last_recorded && !is_in_use(other),
+        File::Epoch(other) => is_earlier(other) && !last_recorded.contains(file) && !is_in_use(other),
         File::Header(position) | File::Record(position) => is_earlier(position.epoch),
     };
     let is_unneeded = |file: &&File| !needed.contains(file) && may_go(file);

@@ -50,4 +50,10 @@ scripts! {
     export_steps_back_after_late_rename, [], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
     export_steps_back_from_stopped_peer, [], Open("and a later one lacks it");
+    slow_copy_outlasts_reset, [], Fixed;
+    #[ignore = "depends on when files are swept"]
+    slow_copy_outlasts_many_runs, [], Open("passes for sound");
+    #[ignore = "needs an earlier release"]
+    upgrade_erases_full_clones_writes, [Root, LoopDevices], Fixed;
+    cut_resized_qcow2_is_imported_empty, [], Fixed;
 }

@@ -56,7 +56,7 @@ pub fn to_raw(format: &str, is_declared: bool, as_is: &str, source: &File, raw: 
     let ends = extents.iter().filter(|it| it.data).filter_map(|it| Some(it.offset?.saturating_add(it.length)));
     let data_end = ends.max().unwrap_or(0);
     let is_cut = data_end > source.metadata()?.len()
-        || layout.ends_inside_compressed_cluster()?
+        || layout.ends_inside_qcow2_cluster()?
         || layout.ends_inside_vhdx_block(disk_bytes)?;
     ensure!(!is_cut, "this {format} file is cut short");
     let used_end = data_end.max(check["image-end-offset"].as_u64().unwrap_or(0));

@@ -70,9 +70,9 @@ impl<'a> Layout<'a> {
         Ok(self.format == "vpc" && !matches!(&self.bytes(28, 4)?[..], b"vpc " | b"qemu"))
     }
 
-    /// qemu-img reads what is missing as zeros, and a qcow2's compressed clusters have no checksum. Their lengths are
-    /// rounded up, so one that reaches beyond the end may be whole. Call this only once qemu-img has checked the tables.
-    pub fn ends_inside_compressed_cluster(&self) -> Result<bool> {
+    /// qemu-img reads what is missing as zeros, even of a table, and compressed clusters have no checksum. Their lengths
+    /// are rounded up, so one that reaches beyond the end may be whole. Call this only once qemu-img has checked the tables.
+    pub fn ends_inside_qcow2_cluster(&self) -> Result<bool> {
         const OFFSET_MASK: u64 = 0x00ff_ffff_ffff_fe00;
         const COMPRESSED: u64 = 1 << 62;
         const ZSTD: u64 = 1 << 3;
@@ -84,8 +84,15 @@ impl<'a> Layout<'a> {
         let cluster_bits = self.big(20, 4)?.clamp(9, 21);
         let (cluster_bytes, offset_bits) = (1 << cluster_bits, 70 - cluster_bits);
         let entries = |table: Vec<u8>| Vec::from_iter(table.as_chunks().0.iter().copied().map(u64::from_be_bytes));
-        let tables = entries(self.bytes(self.big(40, 8)?, 8 * self.big(36, 4)?)?);
+        let (first_table, its_bytes) = (self.big(40, 8)?, 8 * self.big(36, 4)?);
+        if first_table.saturating_add(its_bytes) > self.length {
+            return Ok(true);
+        }
+        let tables = entries(self.bytes(first_table, its_bytes)?);
         for table in tables.iter().map(|entry| entry & OFFSET_MASK).filter(|offset| *offset != 0) {
+            if table + cluster_bytes > self.length {
+                return Ok(true);
+            }
             let step = if features & EXTENDED_ENTRIES == 0 { 1 } else { 2 };
             for entry in entries(self.bytes(table, cluster_bytes)?).into_iter().step_by(step) {
                 let (offset, sectors) = (entry % (1 << offset_bits), ((entry % COMPRESSED) >> offset_bits) + 1);

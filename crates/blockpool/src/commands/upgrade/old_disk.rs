@@ -81,23 +81,21 @@ impl OldDisk {
         Ok(OldContent { volume, redo_log, log })
     }
 
-    /// Whether a volume that began empty has data where the redo log knows of no write. It is then the newer of the two,
+    /// Whether the volume has data of its own where the redo log knows of no write. It is then the newer of the two,
     /// or has writes that were given up after a power cut.
     pub async fn has_unlisted_data(&self, storage: &Storage, content: &OldContent) -> Result<bool> {
         const BLOCK: u64 = BLOCK_BYTES as u64;
-        let began_empty = self.is_linked || self.image.is_none();
         let (written, mut next, end) = (&content.log.written, 0, self.description().blocks());
-        while began_empty && next < end {
+        while next < end {
             let listed = first_run(written, next).unwrap_or(end..end);
             while next < listed.start
                 && let Some(start) = storage.next_data(&self.volume, next * BLOCK).await?.map(|at| at / BLOCK)
                 && start < listed.start
             {
                 next = listed.start.min(start + BLOCKS_PER_READ);
-                for (at, block) in (start..).zip(storage.blocks(&self.volume, start..next).await.unwrap_or_default()) {
-                    if !block.is_zero() && !self.may_be_images(storage, at, &block).await {
-                        return Ok(true);
-                    }
+                let blocks = storage.blocks(&self.volume, start..next).await.unwrap_or_default();
+                if !self.may_be_unwritten(storage, start..next, &blocks).await {
+                    return Ok(true);
                 }
             }
             next = listed.end;
@@ -105,10 +103,14 @@ impl OldDisk {
         Ok(false)
     }
 
-    /// That version filled small gaps between a clone's writes from its image.
-    async fn may_be_images(&self, storage: &Storage, at: u64, block: &Block) -> bool {
+    /// A full clone has its image there. That version also filled small gaps between a linked clone's writes from it.
+    async fn may_be_unwritten(&self, storage: &Storage, run: BlockRange, blocks: &[Block]) -> bool {
+        if blocks.iter().all(Block::is_zero) {
+            return true;
+        }
         let Some(image) = &self.image else { return false };
-        storage.block(&image.volume, at).await.ok().is_none_or(|images| images.fingerprint() == block.fingerprint())
+        let Ok(images) = storage.blocks(&image.volume, run).await else { return true };
+        blocks.iter().zip(images).all(|(block, images)| block.is_zero() || block.fingerprint() == images.fingerprint())
     }
 }
 
