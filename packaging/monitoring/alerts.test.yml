@@ -209,8 +209,14 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'blockpool_disks_throttled{job="blockpool", instance="a", reason="buffers"}', values: 3x10 0 3x30}
+      - {series: 'blockpool_disks_throttled{job="blockpool", instance="a", reason="buffers"}', values: 3x9 0 0 3x30}
+      - {series: 'blockpool_disks_throttled{job="blockpool", instance="b", reason="buffers"}', values: 1x6 0 1x6 0 1x4 0x9}
     alert_rule_test:
+      - alertname: BlockpoolWritersThrottled
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: blockpool, instance: b}
+            exp_annotations: {summary: "Writes on b have outrun the array for 15 minutes"}
       - {alertname: BlockpoolWritersThrottled, eval_time: 26m, exp_alerts: []}
       - alertname: BlockpoolWritersThrottled
         eval_time: 27m

@@ -128,7 +128,7 @@ groups:
           summary: "The array has only {{ $value | humanizePercentage }} of its room left"
 
       - alert: BlockpoolWritersThrottled
-        expr: sum without (reason) (blockpool_disks_throttled) > 0
+        expr: sum without (reason) (max_over_time(blockpool_disks_throttled[90s])) > 0
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -211,4 +211,6 @@ scripts! {
     reinserted_cd_gives_errors, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     start_after_halting_snapshot_fails, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    delete_without_etcd_takes_saved_vms_disk, [Namespaces, Qemu], Fixed;
 }

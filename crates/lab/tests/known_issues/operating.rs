@@ -83,4 +83,6 @@ scripts! {
     replaced_image_cannot_be_released, [], Fixed;
     #[ignore = "needs the programs of the preview"]
     earlier_versions_import_cannot_be_repeated, [], Fixed;
+    #[ignore = "takes minutes, and the rules have a test of their own"]
+    throttled_writer_raises_no_alert, [], Fixed;
 }

@@ -5,6 +5,7 @@
 //! name (R33).
 
 use super::inventory::read_manifests;
+use crate::commands::delete::ensure_is_not_kept;
 use crate::commands::delete::lock_home;
 use crate::commands::in_use::ANSWER_TO_DISCARD_WITHIN;
 use crate::commands::last_head::{heir_of, last_after};
@@ -35,17 +36,19 @@ pub(super) async fn full_array(config: &ArrayConfig) -> Option<Array> {
     matches!(room, Ok(FolderReply::Room(room)) if room.free_bytes < ENOUGH_BYTES).then_some(array)
 }
 
-pub async fn delete_to_make_room(config: &Config, names: &[String], may_pass_silent: bool) -> Result<()> {
+pub async fn delete_to_make_room(config: &Config, names: &[String], is_forced: bool) -> Result<()> {
     let array = full_array(&config.array).await.ok_or(EtcdError::Empty)?;
     let manifests = Vec::from_iter(read_manifests(&array).await?.into_iter().flat_map(|newest| newest.content));
     let find = |name: &String| match Vec::from_iter(manifests.iter().filter(|it| it.name() == name))[..] {
         [Manifest::Disk(disk)] => Ok(disk),
         _ => bail!("etcd is empty, and the array doesn't describe exactly one disk named {name:?}; choose another"),
     };
-    let (daemons, mut results) = (ask_daemons(config, &array, may_pass_silent).await?, Vec::new());
+    let (daemons, mut results) = (ask_daemons(config, &array, is_forced).await?, Vec::new());
     for disk in names.iter().map(find).collect::<Result<Vec<_>>>()? {
         results.push(
-            discard(&array, disk, &daemons).await.with_context(|| format!("can't delete {} without etcd", disk.name)),
+            discard(&array, disk, &daemons, is_forced)
+                .await
+                .with_context(|| format!("can't delete {} without etcd", disk.name)),
         );
     }
     first_failure(results)?;
@@ -83,7 +86,7 @@ fn ensure_daemons_agree(daemons: &[HostStatus], disk: DiskId, head: &Head) -> Re
     Ok(())
 }
 
-async fn discard(array: &Array, record: &DiskRecord, daemons: &[HostStatus]) -> Result<()> {
+async fn discard(array: &Array, record: &DiskRecord, daemons: &[HostStatus], is_forced: bool) -> Result<()> {
     let (DiskRecord { id: disk, name, home, .. }, lock) = (record, lock_home(array, record).await?);
     let (disk, folder) = (*disk, Folder::Disk(*disk));
     let FolderReply::Head(from) = array.folder(FolderOp::ReadHead { disk }).await? else { bail!(WRONG_ANSWER) };
@@ -93,6 +96,9 @@ async fn discard(array: &Array, record: &DiskRecord, daemons: &[HostStatus]) -> 
     } else {
         let is_unused = head.tenure == Tenure::Closed && head.attachments.is_empty() && head.home_writer.is_none();
         ensure!(is_unused, "it is attached, or has not been drained; choose another");
+        if !is_forced {
+            ensure_is_not_kept(name, &head)?;
+        }
         ensure_daemons_agree(daemons, disk, &head)?;
         array.folder(FolderOp::SwapHead { disk, from: head.name(), to: last_after(&head, None)?.name() }).await?;
     }
