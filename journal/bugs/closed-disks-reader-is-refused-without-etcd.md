@@ -5,7 +5,7 @@ It came with the fix of [reader-is-offered-stale-size](reader-is-offered-stale-s
 
 **Cause.** The handshake waited for a description, and a closed disk gives one only under a head that etcd confirms.
 
-**Fix.** `Command::Guess` reads the array's head, and takes the description from its base, or from its owner. The host learns nothing from that head (S7).
+**Fix.** `Command::Guess` reads the array's head, and takes the description from its base. ([An open disk's owner is asked](reader-from-before-start-waits-for-etcd.md).) The host learns nothing from that head (S7).
 The reader is let in with that size and content. Both are checked against a confirmed head before its first answer (D16).
 
 **Tests.** The script of this name. new-reader-gets-errors-after-reset and former-owners-reader-hangs-after-etcd-outage again demand a handshake that ends while etcd is down.

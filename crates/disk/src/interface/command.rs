@@ -44,8 +44,7 @@ pub enum Command {
     MakeRoom,
     /// Gives `Done` once the host has taken in this head, which etcd has had. It needs neither etcd nor the array.
     Learn(Box<Head>),
-    /// Like `LookUp`. While that would wait for etcd, it gives `Guessed` if the array answers and has a head that is closed
-    /// or whose owner answers.
+    /// Like `LookUp`. While that would wait for etcd, it gives `Guessed` if the array has a closed head.
     Guess,
 }
 

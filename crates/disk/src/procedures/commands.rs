@@ -94,21 +94,10 @@ async fn keep_guessing(disk: &Disk) -> Result<Outcome> {
 
 /// The host learns nothing from that head, since etcd may not have had it (S7).
 async fn guess(disk: &Disk) -> Option<Outcome> {
-    let head = read_head(disk).await.ok()?;
-    let description = match head.tenure {
-        Tenure::Closed => {
-            View::open(&Array::of(disk), &disk.pages, disk.id(), head.base).await.ok()?.description().clone()
-        }
-        Tenure::Open { owner, .. } if owner != disk.io.me => {
-            match ask_patiently(disk, owner, head.epoch, Question::Query(Query::Describe)).await? {
-                Answer::Found(Finding::Description(description)) => *description,
-                _ => return None,
-            }
-        }
-        Tenure::Open { .. } | Tenure::Deleted => return None,
-    };
+    let head = read_head(disk).await.ok().filter(|head| head.tenure == Tenure::Closed)?;
+    let view = View::open(&Array::of(disk), &disk.pages, disk.id(), head.base).await.ok()?;
     let known = disk.state().head().filter(|known| !known.supersedes(head.epoch))?.clone();
-    Some(Outcome::Guessed { known, content_since: head.content_since, description })
+    Some(Outcome::Guessed { known, content_since: head.content_since, description: view.description().clone() })
 }
 
 async fn describe(disk: &Disk) -> Result<(Head, Description)> {

@@ -1,10 +1,12 @@
 //! Finds a disk's head on the array, and checks it against etcd (S7).
 
 use super::array::Array;
+use super::ask::ask;
 use super::detour;
 use crate::interface::command::Trouble;
 use crate::interface::etcd::{EtcdOp, EtcdReply, Witness};
 use crate::interface::head::{Head, Tenure};
+use crate::interface::message::{Query, Question};
 use crate::state::disk::Disk;
 use blockpool_block::{FolderOp, FolderReply};
 use blockpool_store::{Epoch, Position};
@@ -49,7 +51,11 @@ async fn look_afresh(disk: &Disk) -> Result<Head, Trouble> {
         }
     };
     loop {
-        let Some(newer) = witness(disk, &head).await? else {
+        let witnessed = witness(disk, &head).await;
+        if witnessed.is_err() {
+            Box::pin(learn_from_owner(disk, &head)).await;
+        }
+        let Some(newer) = witnessed? else {
             disk.state().troubles.look = None;
             return Ok(head);
         };
@@ -58,6 +64,18 @@ async fn look_afresh(disk: &Disk) -> Result<Head, Trouble> {
             return Err(Trouble::WentBack { on_array: head.epoch.number, witnessed: newer.epoch.number });
         }
         head = again;
+    }
+}
+
+/// No takeover tells a host that only reads the disk. Asked about an older epoch, the owner that the array names gives
+/// its own newest head, which etcd has had.
+async fn learn_from_owner(disk: &Disk, on_array: &Head) {
+    let only_reads = disk.state().epochs().next().is_none() && !disk.state().is_changing_head;
+    let known = disk.state().head().map(|known| known.epoch).filter(|known| on_array.supersedes(*known));
+    if let (true, Some(known), Some(owner)) = (only_reads, known, on_array.owner())
+        && owner != disk.io.me
+    {
+        ask(disk, owner, disk.io.serial(), known, Question::Query(Query::Describe)).await;
     }
 }
 

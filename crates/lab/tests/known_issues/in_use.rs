@@ -39,6 +39,7 @@ scripts! {
     #[ignore = "takes 40 s"]
     known_reader_waits_for_etcd, [], Fixed;
     new_reader_gets_errors_after_reset, [], Fixed;
+    reader_from_before_start_waits_for_etcd, [], Fixed;
     closed_disks_reader_is_refused_without_etcd, [], Fixed;
     parallel_copy_of_grown_disk_is_short, [Namespaces], Fixed;
     reader_is_offered_stale_size, [], Fixed;
