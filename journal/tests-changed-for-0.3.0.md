@@ -131,9 +131,9 @@ Findings marked † are testers'. Tests that are new in this range were not comp
 |---|---|---|
 | Weaker | failed-start-resets-saved-desktop † | The start now fails before any QEMU runs. The finder's scene is the open failed-qemu-resets-saved-desktop, so the bug as found is not fixed |
 | Weaker | arriving-file-is-adopted-in-place † | The command's flushes are delayed by 0.5 s, which gives the file time to grow. slowly-arriving-file-is-adopted has no such help, and is open |
-| Weaker | neighbour-lets-tcp-reader-mix † | `reconnect-delay` fell from 90 to 10 s. The reader now gets its error only after that delay, so with 90 it would exceed the script's 60 s. The check for mixed content stays |
+| Weaker | neighbour-lets-tcp-reader-mix † | `reconnect-delay` fell from 90 to 10 s. The reader now gets its error only after that delay, so with 90 it would exceed the script's 60 s. The check for mixed content stays. The delay has since gone back to 90 s, and the 60 s begin at its end |
 | Weaker | export-steps-back-from-rescue † | The peer is stopped in order, where it crashed. One assertion is new. restore-drops-interim-rescue has the crashed peer, but judges a restore and not two exports |
-| Weaker | former-owners-reader-hangs-after-etcd-outage | The handshake had to end while etcd was down, and may now wait. The script can thus pass with no read sent during the outage, which was its scene. The 20 s and the bytes stay. known-reader-waits-for-etcd covers a running VM's disk. Both are ignored in CI |
+| Weaker | former-owners-reader-hangs-after-etcd-outage | The handshake had to end while etcd was down, and may now wait. The script can thus pass with no read sent during the outage, which was its scene. The 20 s and the bytes stay. known-reader-waits-for-etcd covers a running VM's disk. Both are ignored in CI. [It has since been restored](bugs/closed-disks-reader-is-refused-without-etcd.md) |
 | Changed on purpose | export-steps-back-after-late-rename | The first export need no longer have the rescued write, and then the second can't be older. That is the fix, and is P7 to the letter. A drain must now bring the write. With a stopped peer the export still steps back: export-steps-back-from-stopped-peer is open. Both are ignored in CI |
 | Changed on purpose | `a_drained_array_whose_etcd_is_lost_is_upgraded_…` | It asserts a refusal, and adds `--trust-files`. The final check stays. An upgrade that needed no flag now needs one |
 | Open again | lost-path-pins-vm-with-full-buffers | Its fix was undone, and it is expected to fail. A rescue no longer counts as a sign of full buffers |

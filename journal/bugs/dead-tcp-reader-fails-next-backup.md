@@ -7,4 +7,4 @@
 **Half fixed.** The wrong size and the unexplained errors are gone: the handshake is refused, and names the command that ends the note. tcp-reader-is-awaited-until-detached shows that.
 
 **Open.** The refusal itself, which now lasts until that command, and also follows a reader that had come back and finished. The script of this name shows it.
-The host can't tell this scene from [that of a living reader](neighbour-lets-tcp-reader-mix.md), whose page has the options.
+The host can't tell this scene from [that of a living reader](neighbour-lets-tcp-reader-mix.md), whose page has the options. [A new opening and a reconnection send the same bytes](returned-tcp-reader-is-awaited-for-ever.md).

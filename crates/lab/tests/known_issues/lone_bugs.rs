@@ -9,6 +9,7 @@ scripts! {
     idle_disks_garbage_keeps_array_full, [LoopDevices], Fixed;
     odd_resize_stops_luns_write_back, [LoopDevices], Fixed;
     backup_hangs_while_etcd_is_down, [], Open("with etcd down, the backup's read gives");
+    backup_hangs_while_array_is_down, [Fuse], Open("was given again only once the array was back");
     lost_last_segment_blocks_reopen, [], Fixed;
     lost_path_pins_durable_flush_vm, [Qemu, Fuse], Fixed;
     overtaken_recover_never_ends, [], Fixed;
