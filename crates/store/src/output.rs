@@ -4,7 +4,7 @@ use crate::error::{Error, Result};
 use crate::file::{FileId, Kind};
 use crate::files::{Files, Sample, Write, padding, side_by_side};
 use crate::io::Io;
-use crate::position::{Epoch, FIRST_RESCUE_NUMBER, FIRST_SPARE_NUMBER};
+use crate::position::{Epoch, FIRST_RESCUE_NUMBER, FIRST_SPARE_NUMBER, Position};
 use crate::settings::Settings;
 use blockpool_block::{BLOCK_BYTES, Payload};
 use std::ops::Range;
@@ -19,6 +19,10 @@ pub(crate) const RESCUE_NUMBERS: u32 = 1 << 20;
 /// A peer can write this many spare copies in one epoch, and each has this many numbers.
 const SPARES: u32 = 1 << 12;
 const SPARE_NUMBERS: u32 = 1 << 12;
+
+pub(crate) fn holder_of_spare(spare: Position) -> u32 {
+    (spare.segment - FIRST_SPARE_NUMBER) / (SPARES * SPARE_NUMBERS)
+}
 
 /// Gives out an epoch's file numbers, each once. Clones share them.
 #[derive(Clone)]

@@ -50,7 +50,8 @@ pub(crate) async fn write_log(
     settings: Settings,
 ) -> Result<Position> {
     let epoch = numbers.epoch;
-    if mark.epoch.number >= epoch.number && (mark.epoch != epoch || mark.is_rescue()) {
+    let may_rest_on = !mark.is_rescue() || mark.is_spare() && mark.segment < numbers.next();
+    if mark.epoch.number >= epoch.number && (mark.epoch != epoch || !may_rest_on) {
         return Error::refused("the mark is no position that this epoch's log can have");
     }
     let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Logging };

@@ -80,7 +80,7 @@ pub(crate) async fn choose(files: Files<'_, impl Io>, epoch: Epoch, listed: &BTr
 }
 
 /// Whether it is a rescue, and all its own blocks can be read.
-pub(crate) async fn is_sound(files: Files<'_, impl Io>, batch: &Batch, view: &View) -> bool {
+async fn is_sound(files: Files<'_, impl Io>, batch: &Batch, view: &View) -> bool {
     let Body::Rescue(rescued) = &batch.header.body else { return false };
     are_sound(files, view, Vec::from_iter(rescued.layer.clone().map(Source::Layer))).await
 }

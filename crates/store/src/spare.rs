@@ -2,14 +2,16 @@
 //!
 //! The owner may go on afterwards, so it stands in for no holder. Only a reopen uses it.
 
+use crate::check::are_sound;
 use crate::cut::Cut;
 use crate::error::{Error, Result};
 use crate::file::File;
 use crate::io::{Io, Purpose};
-use crate::output::Numbers;
+use crate::map::Source;
+use crate::output::{Numbers, holder_of_spare};
 use crate::position::{Epoch, Position};
 use crate::rescue::write_log;
-use crate::rescued::{is_sound, open_whole};
+use crate::rescued::open_whole;
 use crate::settings::Settings;
 use crate::view::View;
 use blockpool_block::DiskId;
@@ -20,8 +22,9 @@ pub struct Spare {
     pub holder: u8,
     /// How many that peer has begun before in this epoch.
     pub serial: u32,
-    pub mark: Position,
-    /// All that the peer holds above the mark. Its sequence is the owner's number for the last of that.
+    /// The peer's mark, or an earlier copy of its own that rests on that.
+    pub rests_on: Position,
+    /// All that the peer holds above that. Its sequence is the owner's number for the last of that.
     pub log: Cut,
 }
 
@@ -31,7 +34,7 @@ impl Spare {
         let Some(numbers) = Numbers::for_spare(self.epoch, self.holder, self.serial) else {
             return Error::refused("this peer has used up its numbers for spare copies, and a takeover gives new ones");
         };
-        write_log(io, disk, numbers, self.mark, &self.log, settings).await
+        write_log(io, disk, numbers, self.rests_on, &self.log, settings).await
     }
 }
 
@@ -43,17 +46,30 @@ pub async fn extend_by_spare(io: &impl Io, end: View, epoch: Epoch) -> Result<Vi
     if last.is_rescue() && last.epoch == epoch {
         return Ok(end);
     }
-    let (files, mut spares) = (end.files(io, Purpose::Takeover), Vec::new());
-    for file in files.list().await? {
-        if matches!(file, File::Header(at) if at.is_spare() && at.epoch == epoch)
-            && let Some((batch, view)) = open_whole(files, file).await?
+    let (files, mut spares) = (end.files(io, Purpose::Takeover), Vec::<View>::new());
+    // Each holder's newest comes first, and has all that its earlier ones have.
+    for file in files.list().await?.into_iter().rev() {
+        if let File::Header(at) = file
+            && at.is_spare()
+            && at.epoch == epoch
+            && spares.last().is_none_or(|found| holder_of_spare(found.position()) != holder_of_spare(at))
+            && let Some((_, view)) = open_whole(files, file).await?
             && view.checkpoint() == end.checkpoint()
+            && let (mark, layers) = copies_in(&view)
             // Each epoch has its own sequence, so that of a base says nothing.
-            && (batch.header.trail == [last] || last.epoch == epoch && view.sequence() > end.sequence())
-            && is_sound(files, &batch, &view).await
+            && (mark == last || last.epoch == epoch && view.sequence() > end.sequence())
+            && are_sound(files, &view, layers).await
         {
             spares.push(view);
         }
     }
     Ok(spares.into_iter().max_by_key(View::sequence).unwrap_or(end))
+}
+
+/// The mark under a spare copy, and the layers of all copies since.
+fn copies_in(view: &View) -> (Position, Vec<Source>) {
+    let (trail, rescues, epoch) = (&view.0.trail, &view.0.rescues, view.position().epoch);
+    let copies = trail.iter().rev().take_while(|at| at.is_spare() && at.epoch == epoch).take(rescues.len()).count();
+    let layers = rescues[rescues.len() - copies..].iter().filter_map(|copy| copy.layer.clone());
+    (trail[trail.len() - copies - 1], layers.map(Source::Layer).collect())
 }

@@ -120,7 +120,7 @@ impl Heartbeats {
                 timed.insert(*host, link.longest_queue());
             }
             peers.detector.asked(*host);
-            shared.io.send(*host, Message::Heartbeat(link.heartbeat(now, idle, late_share)));
+            shared.io.send(*host, Message::Heartbeat(link.heartbeat(now, idle, late_share, self.is_path_lost)));
         }
         peers.detector.begin_round(now, &timed, &TOLERANCE);
     }
@@ -136,6 +136,8 @@ pub(crate) fn handle_heartbeat(table: &Table, owner: Incarnation, beat: Heartbea
     }
     shared.pacer.borrow_mut().idle.hear(shared.io.now(), beat.idle);
     shared.pacer.borrow_mut().late_shares.insert(owner, beat.late_share);
+    let stranded = shared.accounts.borrow_mut().note_path(&shared.io, owner, beat.is_path_lost);
+    stranded.into_iter().filter_map(|id| table.get(id)).for_each(Disk::notify);
     let reply = shared.accounts.borrow_mut().lease(&shared.io, &shared.memory, owner, &beat);
     let (is_leaving, is_lingering) = (shared.is_leaving(), shared.is_lingering.get());
     shared.io.send(owner, Message::HeartbeatReply(HeartbeatReply { is_leaving, is_lingering, ..reply }));

@@ -38,6 +38,13 @@ pub(crate) fn handle_append(table: &mut Table, from: Incarnation, append: Append
     };
     let credit = disk.accounts.borrow_mut().credit(&disk.io, &disk.memory, from, spent);
     send_held(&disk, from, log, credit, holding);
+    review_spares(&disk, from);
+}
+
+fn review_spares(disk: &Disk, owner: Incarnation) {
+    if disk.accounts.borrow().may_not_log(owner) {
+        disk.notify();
+    }
 }
 
 fn send_held(disk: &Disk, owner: Incarnation, log: LogId, credit: u64, holding: Holding) {
@@ -48,6 +55,7 @@ fn send_held(disk: &Disk, owner: Incarnation, log: LogId, credit: u64, holding: 
 pub(crate) fn handle_mark(disk: &Disk, from: Incarnation, log: LogId, position: Position, through: u64) {
     if let Some(mirror) = disk.state().mirrors.get_mut(&log.epoch).filter(|mirror| mirror.owner == from) {
         mirror.raise_mark(position, through);
+        review_spares(disk, from);
         send_held(disk, from, log, 0, mirror.holding());
     }
 }

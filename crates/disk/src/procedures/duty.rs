@@ -143,10 +143,10 @@ pub(crate) fn next_rescue(disk: &Disk, state: &State) -> Option<(Time, Epoch)> {
     mirrors.map(|(epoch, _)| (Time::default(), *epoch)).chain(sealed).max_by_key(|(_, epoch)| *epoch)
 }
 
-/// The logs of silent owners, and when each needs a spare copy (S16).
+/// The logs of owners that are silent or lack the array, and when each needs a spare copy (S16).
 pub(crate) fn spares_due(disk: &Disk, state: &State) -> impl Iterator<Item = (Time, Epoch)> {
-    let unheard = state.mirrors.iter().filter(|(_, it)| disk.accounts.borrow().silence(it.owner).has_begun);
-    unheard.filter_map(|(epoch, it)| Some((overdue_at(disk, it.unspared_since()?), *epoch)))
+    let stranded = state.mirrors.iter().filter(|(_, it)| disk.accounts.borrow().may_not_log(it.owner));
+    stranded.filter_map(|(epoch, it)| Some((overdue_at(disk, it.unspared_since()?), *epoch)))
 }
 
 fn overdue_at(disk: &Disk, oldest_write: Time) -> Time {

@@ -1,14 +1,17 @@
-//! Puts a silent owner's overdue writes on the array from a peer, and seals nothing (S16).
+//! Has a peer put overdue writes on the array for an owner that is silent or lacks the array, with no seal (S16).
 //!
-//! A power cut then spares them, and an owner that was only paused still goes on without etcd.
+//! A power cut then spares them, and the owner's guest still goes on without etcd.
 
 use super::array::Array;
 use super::duty::spares_due;
+use super::room::Room;
 use super::witness::read_head;
+use super::{probe, rescue};
 use crate::runtime::io::Backoff;
 use crate::runtime::signal::race;
 use crate::state::disk::{Disk, State};
-use blockpool_store::{Epoch, Error};
+use blockpool_block::{BLOCK_BYTES, Time};
+use blockpool_store::{Epoch, Error, Position, Spare};
 
 pub(crate) async fn run(disk: &Disk) {
     let mut backoff = Backoff::default();
@@ -18,33 +21,48 @@ pub(crate) async fn run(disk: &Disk) {
         let landed = Box::pin(read_head(disk)).await.ok().map(|head| head.epoch);
         let due = spares_due(disk, &disk.state()).find(|(at, epoch)| *at <= disk.io.now() && Some(*epoch) == landed);
         match due {
-            Some((_, epoch)) => {
-                Box::pin(write(disk, epoch)).await;
-                backoff = Backoff::default();
-            }
-            None => backoff.wait(&disk.io).await,
+            Some((_, epoch)) if Box::pin(write(disk, epoch)).await.is_ok() => backoff = Backoff::default(),
+            // The epoch has no numbers left for spare copies. The next one has, and etcd is there to begin it.
+            Some((_, epoch)) if Box::pin(probe::etcd(disk)).await.is_ok() => rescue::begin(disk, epoch),
+            _ => backoff.wait(&disk.io).await,
         }
     }
 }
 
-/// Gives up once the writes have reached the array in another way.
-async fn write(disk: &Disk, epoch: Epoch) {
-    let begun = disk.state().mirrors.get_mut(&epoch).and_then(|it| Some((it.unspared_since()?, it.begin_spare())));
-    let Some((since, spare)) = begun else { return };
+/// Gives up once the writes have reached the array in another way. It fails only if the store refuses the copy.
+async fn write(disk: &Disk, epoch: Epoch) -> Result<(), Error> {
+    let begun_at = disk.io.now();
+    let begun =
+        disk.state().mirrors.get_mut(&epoch).and_then(|it| Some((it.unspared_since()?, it.mark(), it.begin_spare())));
+    let Some((since, mark, spare)) = begun else { return Ok(()) };
     let is_needed = |state: &State| {
-        state.mirrors.get(&epoch).is_some_and(|mirror| mirror.mark() == spare.mark)
+        state.mirrors.get(&epoch).is_some_and(|mirror| mirror.mark() == mark)
             || state.sealed.get(&epoch).is_some_and(|sealed| !sealed.pieces.is_empty())
     };
     let written = async {
-        let (array, mut backoff) = (Array::for_writes_since(disk, since), Backoff::default());
-        loop {
-            let urgent = disk.batch_under_way(since);
-            if let Ok(_) | Err(Error::Refused(_)) = spare.write(&array, disk.id(), disk.config.store).await {
-                return disk.state().mirrors.get_mut(&epoch).into_iter().for_each(|mirror| mirror.end_spare(&spare));
+        let mut backoff = Backoff::default();
+        let position = loop {
+            match try_to_write(disk, &spare, since).await {
+                Ok(position) => break position,
+                Err(refusal @ Error::Refused(_)) => return Err(refusal),
+                Err(_) => backoff.wait(&disk.io).await,
             }
-            drop(urgent);
-            backoff.wait(&disk.io).await;
+        };
+        if let Some(mirror) = disk.state().mirrors.get_mut(&epoch).filter(|mirror| mirror.mark() == mark) {
+            mirror.end_spare(&spare, position, begun_at);
         }
+        Ok(())
     };
-    race(disk.until(|state| (!is_needed(state)).then_some(())), written).await;
+    race(disk.until(|state| (!is_needed(state)).then_some(Ok(()))), written).await
+}
+
+async fn try_to_write(disk: &Disk, spare: &Spare, since: Time) -> Result<Position, Error> {
+    // The copies for a silent owner end with its rescue. Those for one that goes on must leave the cleaner its room (D6).
+    let owner = disk.state().mirrors.get(&spare.epoch).map(|mirror| mirror.owner);
+    let goes_on = owner.is_some_and(|owner| !disk.accounts.borrow().silence(owner).has_begun);
+    if goes_on && !Room::default().take(disk, (spare.log.entries() * BLOCK_BYTES) as u64).await {
+        return Err(Error::Full);
+    }
+    let _urgent = disk.batch_under_way(since);
+    spare.write(&Array::for_writes_since(disk, since), disk.id(), disk.config.store).await
 }

@@ -70,6 +70,7 @@ struct Account {
     mismatched_beats: u32,
     silent_ticks: u32,
     silence: Silence,
+    is_path_lost: bool,
 }
 
 /// What an owner's silence suggests. It is only a hint.
@@ -112,6 +113,18 @@ impl Accounts {
 
     pub fn silence(&self, owner: Incarnation) -> Silence {
         self.0.get(&owner).map(|account| account.silence).unwrap_or_default()
+    }
+
+    /// Returns the owner's disks if this is news.
+    pub fn note_path(&mut self, io: &Io, owner: Incarnation, is_lost: bool) -> Vec<DiskId> {
+        let account = self.heard_from(io, owner);
+        let is_news = std::mem::replace(&mut account.is_path_lost, is_lost) != is_lost;
+        if is_news { account.held.iter().map(|log| log.disk).collect() } else { Vec::new() }
+    }
+
+    /// Whether it is silent, or has said that it lacks the array.
+    pub fn may_not_log(&self, owner: Incarnation) -> bool {
+        self.0.get(&owner).is_some_and(|account| account.silence.has_begun || account.is_path_lost)
     }
 
     /// How many bytes the owner may have sent in all. Unused grants can't be taken back, so together they are kept

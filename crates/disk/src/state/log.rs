@@ -158,9 +158,10 @@ impl Log {
         self.cuts.iter().map(|cut| cut.charge.entries()).sum()
     }
 
-    /// A later one replaces an earlier one.
-    pub fn writes(&self) -> impl Iterator<Item = (BlockRange, &Pinned)> {
-        self.cuts.iter().flat_map(Cut::entries)
+    /// What it has of the pieces after this one. A later write replaces an earlier one.
+    pub fn writes_after(&self, sequence: u64) -> impl Iterator<Item = (BlockRange, &Pinned)> {
+        let entries = self.cuts.iter().filter(move |cut| cut.through > sequence).flat_map(|cut| &cut.entries);
+        entries.filter(move |(_, it)| it.sequence > sequence).map(|(start, it)| (*start..it.end, &it.block))
     }
 
     pub fn oldest(&self) -> Option<&Cut> {

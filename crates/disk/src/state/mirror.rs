@@ -23,15 +23,24 @@ pub(crate) struct Mirror {
     /// It holds every piece up to this one, and no other.
     through: u64,
     pub log: Log,
-    /// How many spare copies it has begun, and the last piece of the newest that it has ended (S16).
+    /// How many spare copies it has begun (S16).
     spares: u32,
-    spared_through: u64,
+    /// The first rests on the mark, and each other on the one before it, which is over twice as large.
+    spared: Vec<Spared>,
+}
+
+/// A spare copy that is on the array.
+struct Spared {
+    position: Position,
+    through: u64,
+    entries: usize,
+    begun_at: Time,
 }
 
 impl Mirror {
     pub fn open(shared: &Shared, id: LogId, owner: Incarnation, (mark, rank): (Position, u8)) -> Mirror {
         let term = shared.accounts.borrow_mut().open(&shared.io, owner, id);
-        Mirror { id, owner, rank, term, mark, through: 0, log: Log::default(), spares: 0, spared_through: 0 }
+        Mirror { id, owner, rank, term, mark, through: 0, log: Log::default(), spares: 0, spared: Vec::new() }
     }
 
     pub fn mark(&self) -> Position {
@@ -73,22 +82,35 @@ impl Mirror {
         if position > self.mark && through <= self.through {
             self.mark = position;
             self.log.forget(through);
+            self.spared.clear();
         }
     }
 
-    /// When its oldest write came, unless a spare copy has all its writes.
+    /// No write that the spare copies lack is older than this. None if they lack none.
     pub fn unspared_since(&self) -> Option<Time> {
-        self.log.oldest().filter(|_| self.spared_through < self.through).map(|cut| cut.since)
+        let since = self.log.oldest()?.since;
+        self.spared.last().map_or(Some(since), |last| (last.through < self.through).then_some(last.begun_at))
     }
 
+    /// It takes the place of the copies that are not much larger. So a long log is seldom written again, and a reopen
+    /// has few copies to read.
     pub fn begin_spare(&mut self) -> Spare {
-        let (serial, log) = (self.spares, to_store(self.through, self.log.writes()));
+        let through = |spared: &[Spared]| spared.last().map_or(0, |last| last.through);
+        let mut kept = &self.spared[..];
+        let mut entries = self.log.writes_after(through(kept)).count();
+        while let Some((last, earlier)) = kept.split_last().filter(|(last, _)| last.entries <= 2 * entries) {
+            (kept, entries) = (earlier, entries + last.entries);
+        }
+        let rests_on = kept.last().map_or(self.mark, |last| last.position);
+        let (serial, log) = (self.spares, to_store(self.through, self.log.writes_after(through(kept))));
         self.spares = serial.saturating_add(1);
-        Spare { epoch: self.id.epoch, holder: self.rank, serial, mark: self.mark, log }
+        Spare { epoch: self.id.epoch, holder: self.rank, serial, rests_on, log }
     }
 
-    pub fn end_spare(&mut self, spare: &Spare) {
-        self.spared_through = spare.log.sequence;
+    /// The mark must be what it was when the copy was begun.
+    pub fn end_spare(&mut self, spare: &Spare, position: Position, begun_at: Time) {
+        self.spared.retain(|earlier| earlier.position <= spare.rests_on);
+        self.spared.push(Spared { position, through: spare.log.sequence, entries: spare.log.entries(), begun_at });
     }
 
     pub fn seal(self, shared: &Shared) -> Sealed {

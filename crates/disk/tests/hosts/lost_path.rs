@@ -122,3 +122,38 @@ fn an_array_that_hangs_for_all_hosts_moves_no_disk() {
         assert_eq!(rig.head(disk), head);
     });
 }
+
+#[test]
+fn each_write_outlives_a_power_cut_after_ten_seconds_and_the_guest_never_waits() {
+    with_lost_owner(|Scene { mut rig, disk, guest, .. }| {
+        let head = rig.head(disk);
+        rig.faults.etcd_calls_left = Some(0);
+        for addr in 2..40 {
+            assert!(rig.write(guest, addr, 1) < Duration::from_millis(10));
+            rig.run(2);
+            assert!(addr < 6 || rig.outlives_power_cut_and_reopen(disk, addr - 3), "block {} is lost", addr - 4);
+        }
+        assert_eq!(rig.head(disk), head);
+        rig.mend_array();
+        rig.write(guest, 40, 1);
+        rig.run(10);
+        assert!(rig.unlogged_blocks(0, disk) == 0 && rig.outlives_power_cut_and_reopen(disk, 41));
+    });
+}
+
+/// That is longer than a peer's numbers for spare copies last.
+#[test]
+fn a_guest_that_writes_for_nine_hours_without_a_path_loses_only_its_last_seconds() {
+    let mut rig = Rig::of(2);
+    let disk = rig.create();
+    let guest = rig.attach(0, disk);
+    rig.write(guest, 0, 1);
+    rig.hang(|it| it.host == 0);
+    for _ in 0..9 * 3600 / 6 {
+        rig.write(guest, 0, 1);
+        rig.run(6);
+    }
+    rig.write(guest, 1, 1);
+    rig.run(10);
+    assert!(rig.outlives_power_cut_and_reopen(disk, 2));
+}
