@@ -5,4 +5,19 @@ If the owner is paused as well, the write is saved. This breaks P35 and P84, unl
 
 **Cause.** An owner with a writer leaves the logging to its peer only for a durable flush, and a peer makes a spare copy only while the owner is silent (`next_resignation`, `spares_due`).
 
-**Open.** The script of this name shows it.
+**Fix.** An owner's heartbeats say when the array answers other hosts and not it. Its peers then make spare copies (S16), which need no seal and no etcd.
+
+| Option | Verdict |
+|---|---|
+| The owner resigns when its writes are overdue | Each resignation stops reads, for up to 6.8 s ([lost-path-pins-vm-with-full-buffers](lost-path-pins-vm-with-full-buffers.md)), and this would take one every 7 s |
+| A peer carries out the owner's writes to the folder | It would free the buffers too. But a flush covers only its own client's writes, so two machines would share one segment and its flushes |
+| Spare copies as they were | Each held the whole log, and the next was due as soon as another write had come. A silent owner sends none, but this one would have filled the array |
+| **Spare copies that rest on earlier ones** | Chosen. One is begun at most every 7 s. It replaces those that are at most twice its size, so a reopen reads few |
+
+A peer has numbers for 4,096 copies in an epoch, which last at least eight hours. Then it rescues its log, once etcd takes a write, and the next epoch has new ones.
+
+**Tests.** The script of this name, and the last two tests in `crates/disk/tests/hosts/lost_path.rs`. All failed before.
+
+**Cost.** One byte in each heartbeat. The copies free no buffers, and take room on the array until the disk's next epoch. They leave the cleaner's reserve alone.
+
+**A wrong guess.** The first try copied only once, since a write that reaches a peer woke none of that disk's tasks.

@@ -17,6 +17,7 @@ The copies name their cluster. `recover` begins another, so a site that is resto
 While those are off no reopen can tell the runs apart, and it must not wait for a dead host (P42). So it says that it can't check, and which host can. Peers keep no copy, which would add their flush to each round trip.
 
 **Still silent.** If the owner's own disk fails, or takes over 1 s, its daemon warns and goes on without the copy. The reopen knows nothing of that, nor of a host that was installed anew.
+That is [reopen-is-silent-without-own-record](reopen-is-silent-without-own-record.md).
 
 **Tests.** The scripts reopen-misses-last-flushes and reopen-without-owner-is-silent. Both failed before.
 

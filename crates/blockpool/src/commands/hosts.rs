@@ -52,11 +52,19 @@ impl Operator {
         let mut sessions = sessions.with_context(|| unmarked(name))?;
         if let Some(daemon) = daemon {
             sessions.retain(|session| !daemon.has_opened(*session));
-            ensure!(!sessions.is_empty(), "{name} is running, and has left nothing to fence");
+            ensure!(
+                !sessions.is_empty() || !entry.replaced.is_empty(),
+                "{name} is running, and has left nothing to fence"
+            );
         }
         let marked = self.mark_fenced(name, &sessions).await?;
         if running.is_empty() {
             self.etcd.mark_powered_off(&entry).await?;
+        }
+        for (daemon, address) in &entry.replaced {
+            if !self.contacts.status_now(*address).await.is_ok_and(|status| status.id == *daemon) {
+                self.etcd.mark_replaced_off(&entry, *daemon).await?;
+            }
         }
         Ok(marked)
     }

@@ -89,7 +89,8 @@ impl Operator {
         self.doubt_forgotten(&mut silent, &holders).await;
         join_all(silent.0.iter_mut().map(|host| self.ask_agent_about(host))).await;
         ensure!(
-            silent.0.iter().any(|host| matches!(host.silence, Some(Silence::Ended | Silence::Forgotten))),
+            silent.0.iter().any(|host| matches!(host.silence, Some(Silence::Ended | Silence::Forgotten)))
+                && !silent.are_only_forgotten(&holders),
             "no host that holds it answers ({}), and they may still serve it; reconnect one, or start its daemon if that \
              has ended, or if it is off run `blockpool fence HOST --powered-off`",
             some_of(&Vec::from_iter(silent.0.iter().map(|host| &host.entry.name)))
@@ -178,7 +179,7 @@ impl Operator {
     }
 
     async fn ask_agent_about(&self, host: &mut Called) {
-        if let (Some(agent), Some(Silence::Unexplained)) = (&self.agent, host.silence)
+        if let (Some(agent), Some(Silence::Unexplained | Silence::Forgotten)) = (&self.agent, host.silence)
             && agent.is_off(&host.entry.name).await.unwrap_or(false)
         {
             host.silence = Some(Silence::Ended);
@@ -236,7 +237,23 @@ impl RollCall {
                 entry.name
             );
         }
-        self.ensure_explained(holders)
+        self.ensure_explained(holders)?;
+        let abandoned = self.0.iter().filter(|called| holders.contains(&called.entry.id));
+        ensure!(
+            !self.are_only_forgotten(holders),
+            "its holders ({}) are taken for gone, but if they are only cut off they still serve its VM; make sure that \
+             one of them is off, and run `blockpool fence HOST --powered-off`",
+            some_of(&Vec::from_iter(abandoned.map(|called| &called.entry.name)))
+        );
+        Ok(())
+    }
+
+    /// An owner and its peers need nobody else to acknowledge writes, and no word reaches them if they are cut off.
+    fn are_only_forgotten(&self, holders: &[Incarnation]) -> bool {
+        let is_forgotten = |holder: &Incarnation| {
+            self.0.iter().any(|called| called.entry.id == *holder && called.silence == Some(Silence::Forgotten))
+        };
+        holders.len() > 1 && holders.iter().all(is_forgotten)
     }
 
     /// Fails if one of them is silent, and nothing says why.

@@ -148,6 +148,11 @@ impl Etcd {
         self.change_host(entry, |now| now.powered_off = true).await.map(drop)
     }
 
+    /// The same for a daemon that this entry's has replaced.
+    pub async fn mark_replaced_off(&self, entry: &HostEntry, daemon: Incarnation) -> Result<(), EtcdError> {
+        self.change_host(entry, |now| now.replaced.retain(|(id, _)| *id != daemon)).await.map(drop)
+    }
+
     async fn change_host(&self, entry: &HostEntry, change: impl FnOnce(&mut HostEntry)) -> Result<bool, EtcdError> {
         let key = keys::host(entry.id.host);
         let outcome = self.read(vec![get(&key)]).await?;

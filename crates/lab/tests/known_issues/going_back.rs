@@ -18,5 +18,6 @@ scripts! {
     right_folder_is_taken_for_old, [], Fixed;
     delete_in_drill_drops_live_writes, [], Fixed;
     reopen_misses_last_flushes, [], Fixed;
+    reopen_is_silent_without_own_record, [], Open("that a reopen has given up without a word");
     reopen_without_owner_is_silent, [], Fixed;
 }

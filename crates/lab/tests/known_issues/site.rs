@@ -50,7 +50,8 @@ scripts! {
     #[ignore = "needs the programs of 0.2.0"]
     upgrade_erases_newer_volume, [], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
-    abandoned_pair_serves_reopened_disk, [Namespaces, Fuse], Open("the old VM's write is still acknowledged");
+    abandoned_pair_serves_reopened_disk, [Namespaces, Fuse], Fixed;
+    replaced_pair_is_taken_for_off, [Namespaces], Fixed;
     returning_spares_reset_ends_new_etcd, [Namespaces], Fixed;
     reset_amid_promotion_ends_etcd, [Namespaces], Fixed;
     renumbered_replacement_keeps_dead_member, [Namespaces], Fixed;

@@ -7,7 +7,7 @@ scripts! {
     damaged_folder_fills_with_copies, [], Fixed;
     mended_array_is_still_blamed, [Fuse], Fixed;
     returned_etcd_is_still_blamed, [], Fixed;
-    lost_path_keeps_writes_unlogged, [Root, Fuse], Open("although its peer had an idle array");
+    lost_path_keeps_writes_unlogged, [Root, Fuse], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
     slowly_arriving_file_is_adopted, [], Fixed;
     stalled_download_is_taken_for_whole, [], Fixed;
