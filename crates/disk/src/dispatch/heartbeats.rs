@@ -115,12 +115,13 @@ impl Heartbeats {
         peers.detector.keep_only(now, |host| links.contains_key(&host) || self.membership.has_lapsed(host));
         let (idle, mut timed) = (shared.pacer.borrow().idle.to_tell(), BTreeMap::new());
         let late_share = shared.pacer.borrow().late_share(now);
+        let lacks_array = self.is_path_lost || now < shared.read_only_until.get();
         for (host, link) in links {
             if !peers.is_silent(*host) {
                 timed.insert(*host, link.longest_queue());
             }
             peers.detector.asked(*host);
-            shared.io.send(*host, Message::Heartbeat(link.heartbeat(now, idle, late_share, self.is_path_lost)));
+            shared.io.send(*host, Message::Heartbeat(link.heartbeat(now, idle, late_share, lacks_array)));
         }
         peers.detector.begin_round(now, &timed, &TOLERANCE);
     }
@@ -136,7 +137,7 @@ pub(crate) fn handle_heartbeat(table: &Table, owner: Incarnation, beat: Heartbea
     }
     shared.pacer.borrow_mut().idle.hear(shared.io.now(), beat.idle);
     shared.pacer.borrow_mut().late_shares.insert(owner, beat.late_share);
-    let stranded = shared.accounts.borrow_mut().note_path(&shared.io, owner, beat.is_path_lost);
+    let stranded = shared.accounts.borrow_mut().note_path(&shared.io, owner, beat.lacks_array);
     stranded.into_iter().filter_map(|id| table.get(id)).for_each(Disk::notify);
     let reply = shared.accounts.borrow_mut().lease(&shared.io, &shared.memory, owner, &beat);
     let (is_leaving, is_lingering) = (shared.is_leaving(), shared.is_lingering.get());

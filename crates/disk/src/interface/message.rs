@@ -143,8 +143,8 @@ pub struct Heartbeat {
     pub idle: MinLatency,
     /// Of all hosts, how many the sender takes to have a late batch.
     pub late_share: f32,
-    /// The array answers other hosts and not the sender, which therefore logs nothing (S16).
-    pub is_path_lost: bool,
+    /// The sender's path to the array is lost or read-only, and another host's is not (S16).
+    pub lacks_array: bool,
 }
 
 /// A lease on every log that the peer has opened for this owner in this term, except those that it has revoked.

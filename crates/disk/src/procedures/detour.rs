@@ -4,13 +4,15 @@
 //! It doesn't matter who makes these requests, or how often: what is read is checked, and a rename lands only once.
 
 use super::ask::ask_patiently;
+use crate::interface::command::Trouble;
 use crate::interface::message::{Answer, Errand, MESSAGE_BLOCKS, Question};
 use crate::runtime::io::Backoff;
 use crate::runtime::signal::race;
 use crate::state::disk::Disk;
 use crate::state::shared::{Path, Shared};
 use blockpool_block::{
-    ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, BlockRange, FolderError, FolderOp, FolderResult, Time, Volume,
+    ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, BlockRange, Folder, FolderError, FolderOp, FolderResult, Time,
+    Volume,
 };
 use blockpool_store::Epoch;
 use std::time::Duration;
@@ -146,4 +148,33 @@ pub(crate) async fn test_path(disk: Disk) {
         }
     };
     race(try_own, try_others).await
+}
+
+/// Runs for an owner. While its logging fails, it finds out whether only this host's mount has become read-only.
+pub(crate) async fn test_changes(disk: Disk) {
+    let folder = Folder::Disk(disk.id());
+    let (create, delete) =
+        (|| FolderOp::Create { folder, file: PROBE.into() }, || FolderOp::Delete { folder, file: PROBE.into() });
+    let fails_here = async || match own_folder(&disk, create()).await {
+        Ok(_) => {
+            own_folder(&disk, delete()).await.ok();
+            false
+        }
+        Err(error) => matches!(error, FolderError::Failed(_)),
+    };
+    let works_elsewhere = async || {
+        let is_made = matches!(send_errand(&disk, Errand::Folder(create())).await, Some(Answer::Folder(Ok(_))));
+        if is_made {
+            send_errand(&disk, Errand::Folder(delete())).await;
+        }
+        is_made
+    };
+    loop {
+        disk.until(|state| matches!(state.troubles.logging, Some(Trouble::Array(_))).then_some(())).await;
+        // The second try tells it from the end of a failure that all hosts have shared.
+        if Box::pin(async { fails_here().await && works_elsewhere().await && fails_here().await }).await {
+            disk.read_only_until.set(disk.io.now() + 3 * SILENCE);
+        }
+        disk.io.sleep(SILENCE).await;
+    }
 }

@@ -4,7 +4,7 @@ use super::array::{self, Array, Fingerprinting, Patient};
 use super::pass::{Rounds, is_home_awaited, is_outdated};
 use super::room::{self, Room};
 use super::witness::look;
-use super::{bookkeeping, home};
+use super::{bookkeeping, detour, home};
 use crate::interface::command::Trouble;
 use crate::interface::output::Output;
 use crate::runtime::io::Backoff;
@@ -41,6 +41,7 @@ pub(crate) fn start(disk: &Disk, epoch: Epoch) {
             disk.io.spawn(run(disk.clone(), epoch)),
             disk.io.spawn(bookkeeping::record(disk.clone(), epoch)),
             disk.io.spawn(bookkeeping::sweep(disk.clone(), epoch)),
+            disk.io.spawn(detour::test_changes(disk.clone())),
             disk.io.spawn(home::prepare(disk.clone(), owner.head.home_writer)),
         ];
     }
@@ -182,7 +183,7 @@ impl Logger<'_> {
 
     async fn fail(&mut self, error: Error) {
         let trouble = Trouble::from(error);
-        if self.disk.state().troubles.logging.replace(trouble.clone()).is_none() {
+        if self.disk.change(|state| state.troubles.logging.replace(trouble.clone())).is_none() {
             tracing::warn!(disk = self.disk.id().0, "can't log: {trouble}");
         }
         // A later owner deletes this one's files.

@@ -70,7 +70,7 @@ struct Account {
     mismatched_beats: u32,
     silent_ticks: u32,
     silence: Silence,
-    is_path_lost: bool,
+    lacks_array: bool,
 }
 
 /// What an owner's silence suggests. It is only a hint.
@@ -116,15 +116,15 @@ impl Accounts {
     }
 
     /// Returns the owner's disks if this is news.
-    pub fn note_path(&mut self, io: &Io, owner: Incarnation, is_lost: bool) -> Vec<DiskId> {
+    pub fn note_path(&mut self, io: &Io, owner: Incarnation, lacks_array: bool) -> Vec<DiskId> {
         let account = self.heard_from(io, owner);
-        let is_news = std::mem::replace(&mut account.is_path_lost, is_lost) != is_lost;
+        let is_news = std::mem::replace(&mut account.lacks_array, lacks_array) != lacks_array;
         if is_news { account.held.iter().map(|log| log.disk).collect() } else { Vec::new() }
     }
 
     /// Whether it is silent, or has said that it lacks the array.
     pub fn may_not_log(&self, owner: Incarnation) -> bool {
-        self.0.get(&owner).is_some_and(|account| account.silence.has_begun || account.is_path_lost)
+        self.0.get(&owner).is_some_and(|account| account.silence.has_begun || account.lacks_array)
     }
 
     /// How many bytes the owner may have sent in all. Unused grants can't be taken back, so together they are kept

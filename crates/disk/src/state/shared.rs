@@ -37,6 +37,8 @@ pub(crate) struct Shared {
     pub usual_session: Session,
     pub suspects_session: Session,
     pub path: Cell<Path>,
+    /// Until then, that path counts as one that takes no changes, although another host's does.
+    pub read_only_until: Cell<Time>,
     /// Since when this host has been stopping.
     pub leaving_since: Cell<Option<Time>>,
     pub is_lingering: Cell<bool>,
@@ -101,6 +103,7 @@ impl Shared {
             usual_session: Session::default(),
             suspects_session: Session::default(),
             path: Cell::default(),
+            read_only_until: Cell::default(),
             leaving_since: Cell::default(),
             is_lingering: Cell::default(),
             config,

@@ -1,7 +1,7 @@
 //! One host has lost the array, and the others have it.
 
 use crate::faults::io_error;
-use crate::guests::Client;
+use crate::guests::{Client, write_of};
 use crate::rig::Rig;
 use blockpool_block::AttachmentChange::{Attach, Detach, HandoverFrom};
 use blockpool_block::{DiskId, Token};
@@ -156,4 +156,38 @@ fn a_guest_that_writes_for_nine_hours_without_a_path_loses_only_its_last_seconds
     rig.write(guest, 1, 1);
     rig.run(10);
     assert!(rig.outlives_power_cut_and_reopen(disk, 2));
+}
+
+#[test]
+fn each_write_outlives_a_power_cut_after_ten_seconds_if_the_owners_mount_is_read_only() {
+    let mut rig = Rig::of(3);
+    let disk = rig.create();
+    let guest = rig.attach(0, disk);
+    rig.write(guest, 0, 1);
+    rig.fail(io_error(), |it| it.host == 0 && it.changes_folder);
+    for addr in 1..20 {
+        rig.write(guest, addr, 1);
+        rig.run(2);
+        assert!(addr < 4 || rig.outlives_power_cut_and_reopen(disk, addr - 3), "block {} is lost", addr - 4);
+    }
+}
+
+#[test]
+fn a_write_that_has_no_room_gets_some_once_a_migration_waits_for_it() {
+    let mut rig = Rig::with_memory(&[16 << 20; 3]);
+    let disks = [(); 3].map(|()| rig.create());
+    let guests = disks.map(|disk| rig.attach_as(0, disk, Attach));
+    guests.iter().for_each(|(guest, _)| _ = rig.write(*guest, 0, 1));
+    rig.hang(|it| it.host == 0);
+    let heads = disks.map(|disk| rig.head(disk));
+    let writes = Vec::from_iter((1..).zip(guests).map(|(n, (guest, _))| rig.submit(guest, write_of(n << 20, 2048))));
+    rig.run(600);
+    assert!(disks.iter().all(|disk| rig.status(0, *disk).throttled.is_some()));
+    assert_eq!(disks.map(|disk| rig.head(disk)), heads, "a seal has stopped the reads of a VM that stays");
+
+    let (destination, _) = rig.attach_incoming(1, disks[0]);
+    rig.run(60);
+    assert!(matches!(rig.take_reply(writes[0]), Some(Reply::Written)));
+    rig.change(1, disks[0], HandoverFrom(guests[0].1));
+    rig.assert_written(destination, 1 << 20, 2048);
 }

@@ -56,7 +56,7 @@ scripts! {
     recovered_backup_hides_daemons_files, [], Fixed;
     take_over_drops_saved_writes, [], Fixed;
     drain_hangs_on_bystanders_lost_path, [Root, Fuse], Fixed;
-    lost_path_pins_vm_with_full_buffers, [Root, Fuse, Qemu], Open("QEMU waited for a write that had no room");
+    lost_path_pins_vm_with_full_buffers, [Root, Fuse, Qemu], Fixed;
     durable_flush_on_lost_path_waits_for_etcd, [Root, Fuse], Fixed;
     failed_volume_flush_waits_for_etcd, [], Fixed;
     idle_writer_death_waits_for_etcd, [], Fixed;
