@@ -46,6 +46,11 @@ impl Gathering {
         range.clone().any(|addr| self.blocks[(addr - self.start) as usize].is_none())
     }
 
+    fn lacking_runs(&self, range: BlockRange) -> Vec<BlockRange> {
+        let lacking = Vec::from_iter(range.filter(|addr| self.lacks_any(&(*addr..addr + 1))));
+        lacking.chunk_by(|one, next| one + 1 == *next).map(|run| run[0]..run[run.len() - 1] + 1).collect()
+    }
+
     fn fill(&mut self, found: impl IntoIterator<Item = (BlockAddr, Option<Block>)>) {
         for (addr, block) in found {
             let slot = &mut self.blocks[(addr - self.start) as usize];
@@ -83,20 +88,22 @@ impl Gathering {
         let stay = disk.state().stay;
         let needed = self.fill_from_memory(disk, stay, view, extents).into_iter();
         let (unwritten, own): (Vec<_>, Vec<_>) = needed.partition(|extent| extent.content == Content::Unwritten);
+        // The image's version of a block that the log has may be only on the array, which may be down.
+        let unwritten = Vec::from_iter(unwritten.into_iter().flat_map(|extent| self.lacking_runs(extent.range)));
         let own = Vec::from_iter(own_blocks(own).filter(|it| self.lacks_any(&it.range)));
         // A read that waits only for its image should not carry the room for this.
         let own = OptionFuture::from(
             (!own.is_empty()).then(|| Box::pin(Loading::new(disk, view, own).run(Reason::GuestWaits))),
         );
         let images = view.description().origin.iter().flat_map(|image| unwritten.iter().map(move |it| (image, it)));
-        let from_image = join_all(images.map(|(image, Extent { range, .. })| async move {
+        let from_image = join_all(images.map(|(image, range)| async move {
             let read = |tag| Output::ReadImage { tag, disk: disk.id(), image: image.clone(), range: range.clone() };
             range.clone().zip(disk.io.pool(read).await)
         }));
         let (from_image, own) = join(from_image, own).await;
         let own = own.unwrap_or_default();
         self.fill(from_image.into_iter().flatten());
-        for Extent { range, .. } in &unwritten {
+        for range in &unwritten {
             if self.lacks_any(range) {
                 let copied = Box::pin(image_copy::read(disk, view, range.clone())).await;
                 self.fill(copied.into_iter().map(|(addr, block)| (addr, Some(block))));

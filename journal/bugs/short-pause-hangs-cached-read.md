@@ -1,0 +1,11 @@
+# short-pause-hangs-cached-read
+
+**Found** by a model, as a tester, after one play of `array_down` on a busy machine had left a read of cached blocks unanswered.
+
+**How it shows.** The array hangs. A guest reads blocks that only other hosts have cached, while one of those is paused for 3 s. That host holds no log of the disk. It comes back with its whole cache, but the read waits until the array is back. Without the pause, or with one of 0.5 s, it is answered. Nothing is lost.
+
+**Promise.** P45: with the array down, cached reads go on. Its only exception is a disk that loses a holder.
+
+**Cause.** By reading: a lookup in the pool ends in bounded time, and the read then falls through to the array for good. Nothing asks the pool again while that request hangs.
+
+**Open,** and untried. The script of this name shows it. The pool would have to look again for each read that waits for the array.
