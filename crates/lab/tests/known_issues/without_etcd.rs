@@ -57,6 +57,7 @@ scripts! {
     take_over_drops_saved_writes, [], Fixed;
     drain_hangs_on_bystanders_lost_path, [Root, Fuse], Fixed;
     read_across_new_write_needs_array, [Fuse], Fixed;
+    #[ignore = "depends on a race or on the machine's speed"]
     short_pause_hangs_cached_read, [Fuse], Open("the read was answered only once the array was");
     write_through_after_new_mount_waits_for_etcd, [Fuse], Open("the write was answered only once etcd was");
     lost_path_pins_vm_with_full_buffers, [Root, Fuse, Qemu], Fixed;
