@@ -5,7 +5,7 @@ If the owner is paused as well, the write is saved. This breaks P35 and P84, unl
 
 **Cause.** An owner with a writer leaves the logging to its peer only for a durable flush, and a peer makes a spare copy only while the owner is silent (`next_resignation`, `spares_due`).
 
-**Fix.** An owner's heartbeats say when the array answers other hosts and not it. Its peers then make spare copies (S16), which need no seal and no etcd.
+**Fix.** An owner tells its peers when the array answers other hosts and not it. Its peers then make spare copies (S16), which need no seal and no etcd.
 A mount that has become read-only loses the same writes, and still answers. So an owner whose logging fails also says that if it can't make a file, another host can, and it then still can't.
 
 | Option | Verdict |
@@ -19,8 +19,7 @@ A peer has numbers for 4,096 copies in an epoch, which last at least eight hours
 
 **Tests.** The script of this name, and three in `crates/disk/tests/hosts/lost_path.rs`: a guest that writes on, one that does so for nine hours, and a read-only mount. All failed before.
 
-**Cost.** One byte in each heartbeat. The copies free no buffers, and take room on the array until the disk's next epoch. They leave the cleaner's reserve alone.
+**Cost.** A new message. The copies free no buffers, and take room on the array until the disk's next epoch. They leave the cleaner's reserve alone.
 
-That byte shifts the timing of all the scoreboard's runs, so its figures were written anew. Only `morning-few-ops` had left its bounds, with a p99 of 8.81 s for 12.8 s. That is chance and no gain.
-
-**A wrong guess.** The first try copied only once, since a write that reaches a peer woke none of that disk's tasks.
+**Wrong guesses.** The first try copied only once, since a write that reaches a peer woke none of that disk's tasks.
+It also had a flag in every heartbeat. That one byte shifted all runs in virtual time, and `hosts_that_each_get_few_ops_share_the_array_while_backlogs_fill` got a fairness of 0.899, where it needs 0.9. A message that only such an owner sends leaves healthy hosts' traffic as it was.

@@ -121,7 +121,10 @@ impl Heartbeats {
                 timed.insert(*host, link.longest_queue());
             }
             peers.detector.asked(*host);
-            shared.io.send(*host, Message::Heartbeat(link.heartbeat(now, idle, late_share, lacks_array)));
+            shared.io.send(*host, Message::Heartbeat(link.heartbeat(now, idle, late_share)));
+            if lacks_array && !link.logs.is_empty() {
+                shared.io.send(*host, Message::LacksArray);
+            }
         }
         peers.detector.begin_round(now, &timed, &TOLERANCE);
     }
@@ -137,11 +140,14 @@ pub(crate) fn handle_heartbeat(table: &Table, owner: Incarnation, beat: Heartbea
     }
     shared.pacer.borrow_mut().idle.hear(shared.io.now(), beat.idle);
     shared.pacer.borrow_mut().late_shares.insert(owner, beat.late_share);
-    let stranded = shared.accounts.borrow_mut().note_path(&shared.io, owner, beat.lacks_array);
-    stranded.into_iter().filter_map(|id| table.get(id)).for_each(Disk::notify);
     let reply = shared.accounts.borrow_mut().lease(&shared.io, &shared.memory, owner, &beat);
     let (is_leaving, is_lingering) = (shared.is_leaving(), shared.is_lingering.get());
     shared.io.send(owner, Message::HeartbeatReply(HeartbeatReply { is_leaving, is_lingering, ..reply }));
+}
+
+pub(crate) fn handle_lack_of_array(table: &Table, owner: Incarnation) {
+    let stranded = table.shared.accounts.borrow_mut().note_lack_of_array(owner);
+    stranded.into_iter().filter_map(|id| table.get(id)).for_each(Disk::notify);
 }
 
 /// What the peer has revoked is sealed before its lease is trusted (S5).

@@ -56,6 +56,9 @@ pub enum Message {
     ProbeReply {
         is_leaving: bool,
     },
+
+    /// Owner to peer, with each heartbeat: its path to the array is lost or read-only, and another host's is not (S16).
+    LacksArray,
 }
 
 /// One epoch of one disk.
@@ -143,8 +146,6 @@ pub struct Heartbeat {
     pub idle: MinLatency,
     /// Of all hosts, how many the sender takes to have a late batch.
     pub late_share: f32,
-    /// The sender's path to the array is lost or read-only, and another host's is not (S16).
-    pub lacks_array: bool,
 }
 
 /// A lease on every log that the peer has opened for this owner in this term, except those that it has revoked.

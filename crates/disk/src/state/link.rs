@@ -68,10 +68,10 @@ impl Link {
         (self.term, self.leased_until) = (self.term, self.leased_until).max((term, asked_at + LEASE_HELD));
     }
 
-    pub fn heartbeat(&mut self, now: Time, idle: MinLatency, late_share: f32, lacks_array: bool) -> Heartbeat {
+    pub fn heartbeat(&mut self, now: Time, idle: MinLatency, late_share: f32) -> Heartbeat {
         self.sent_bytes = [0, self.sent_bytes[0]];
         let ended = std::mem::take(&mut self.ended);
-        Heartbeat { asked_at: now, spent: self.spent, digest: self.logs.digest(), ended, idle, late_share, lacks_array }
+        Heartbeat { asked_at: now, spent: self.spent, digest: self.logs.digest(), ended, idle, late_share }
     }
 
     pub fn has_credit(&self) -> bool {
