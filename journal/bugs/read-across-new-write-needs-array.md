@@ -13,3 +13,12 @@
 **Test.** The script of this name, which failed before.
 
 **Cost.** Such a read may make several requests to the pool, as it does anyway once those writes are logged.
+That shifts the timing of the scoreboard's rows, so its figures were written anew. The array's ops are the same to within 0.4% in `login`, `office` and `unaligned`. Three figures had left their bounds:
+
+| Figure | Before | After | With no fix, and one more byte in each heartbeat |
+|---|--:|--:|--:|
+| `login`, drain s | 4.59 | 7.28 | 5.86 |
+| `rush`, busiest driver % | 17.7 | 19.9 | within its bounds |
+| `morning-few-ops`, p99 s | 12.8 | 10.6 | 8.81 |
+
+So chance alone moves two of them by a quarter or more. Nothing shows that it explains all of the change.

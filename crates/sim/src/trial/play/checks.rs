@@ -61,9 +61,11 @@ impl World {
         }
         // A detach may close a disk at the same position, and leaves the other token as it is.
         let is_detach = to.attachments != from.attachments && to.attachments != Attachments::default();
+        let has_home = subject.kind.description(disk.0).home.is_some();
         let is_reopen = |it: &Prospect| {
-            // It stays open for a log that takes the lost writes off the home volume.
-            let may_stay_open = to.attachments.is_empty() && (it.witnessed.is_some() || it.lost.is_some());
+            // It stays open for a log that takes the lost writes off the home volume. Any other disk that stays open has a
+            // holder's log, and so has lost nothing.
+            let may_stay_open = has_home && to.attachments.is_empty() && (it.witnessed.is_some() || it.lost.is_some());
             it.head == from && it.position == to.base && (to.tenure == Tenure::Closed || may_stay_open)
         };
         if to.attachments_since == to.epoch.number && !is_detach && subject.prospects.iter().any(is_reopen) {

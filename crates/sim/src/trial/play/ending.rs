@@ -28,12 +28,13 @@ impl World {
 
         let calm = self.now;
         let is_answered = |world: &World| world.check_answered_within(world.now.since(calm)).is_ok();
-        self.wait_until(30, "requests to be answered", is_answered, |_| {})
+        // A dead host's rename may land only now, and name holders that have all ended.
+        self.wait_until(30, "requests to be answered", is_answered, World::reopen_all)
             .or_else(|_| self.check_answered_within(self.now.since(calm)))?;
         self.wait_until(30, "commands", |world| world.commands.is_empty(), |_| {})?;
         // Reads of an index go on failing and hanging.
         self.wait_until(300, "reads of images", |world| world.image_reads.is_empty(), |_| {})?;
-        self.wait_until(20, "troubles to end", World::is_untroubled, |_| {})?;
+        self.wait_until(20, "troubles to end", World::is_untroubled, World::reopen_all)?;
         self.restore_write_through(suspended)?;
         self.live_subjects().into_iter().try_for_each(|subject| self.use_once_more(subject))?;
         self.come_to_rest()
@@ -134,6 +135,7 @@ impl World {
         let connection =
             |world: &World| world.guests.iter().enumerate().rfind(is_new).and_then(|(_, guest)| guest.connection);
         let attach = |world: &mut World| {
+            world.reopen_all();
             let host = world.any_host();
             if world.commands.is_empty() && world.guests.iter().enumerate().rfind(is_new).is_none() {
                 world.start_vm(subject, host);
