@@ -49,10 +49,10 @@ fn no_seed_breaks_a_rule() {
     }
 }
 
-/// In one a reopen keeps a holder's log. In the other a dead host's rename lands after the faults have ended.
+/// See journal/bugs/simulator-misjudges-rare-endings.md.
 #[test]
 fn rare_endings_that_are_right_break_no_rule() {
-    for seed in [91001261, 91002959] {
+    for seed in [91001261, 91002959, 92003145] {
         let findings = search(seed..seed + 1, 1, 1, |_| true, || {});
         assert!(findings.violations.is_empty(), "{:#?}", findings.violations);
     }

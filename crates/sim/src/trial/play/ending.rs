@@ -5,7 +5,7 @@ use crate::trial::model::content::{CELLS, Kind};
 use crate::trial::model::subject::{Guest, Role};
 use crate::trial::model::verdict::{Checked, Verdict};
 use blockpool_block::AttachmentChange;
-use blockpool_disk::{Command, Switches, Tenure};
+use blockpool_disk::{Command, CommandError, Switches, Tenure, Trouble};
 use std::time::Duration;
 
 const STEP: Duration = Duration::from_millis(500);
@@ -185,7 +185,14 @@ impl World {
         }
         self.wait_until(40, "disks to close", is_at_rest, detach_all)?;
         for subject in self.live_subjects() {
-            self.command(0, self.subjects[subject].id, Command::Tidy, |_, _| Ok(()));
+            let id = self.subjects[subject].id;
+            self.command(0, id, Command::Tidy, move |world, finished| {
+                // Only a write shows a host that its session has been fenced. A daemon's sweeper tries again too.
+                if let Some(Err(CommandError::Waits(Trouble::Array(_)))) = finished {
+                    world.command(0, id, Command::Tidy, |_, _| Ok(()));
+                }
+                Ok(())
+            });
         }
         self.wait_until(40, "disks to be tidied", is_at_rest, detach_all)?;
         for subject in self.live_subjects() {
