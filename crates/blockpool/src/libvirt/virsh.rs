@@ -71,6 +71,10 @@ pub fn has_had_job(vm: &Uuid) -> Result<bool, VirshError> {
         || !is_none(run(&["domjobinfo", "--completed", "--keep-completed", "--domain", vm], "")?))
 }
 
+pub fn is_migrating_away(vm: &Uuid) -> Result<bool, VirshError> {
+    Ok(run(&["domjobinfo", "--domain", vm], "")?.contains("Outgoing migration"))
+}
+
 /// Unlike the UUID, it names only this run of the VM.
 pub fn id_of_run(vm: &Uuid) -> Result<String, VirshError> {
     run(&["domid", "--domain", vm], "")

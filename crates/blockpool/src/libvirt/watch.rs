@@ -295,6 +295,10 @@ impl Watcher<'_> {
         // libvirt is back, and would forget its jobs in another restart.
         self.site.ledger.set_uncopied(self.vm, None)?;
         let stays = is_unchanged && !virsh::has_had_job(self.vm).unwrap_or(true);
+        // A new stamp would wait for that migration, on one of the few threads that libvirt needs to finish it.
+        while is_unchanged && !stays && self.is_wanted()? && virsh::is_migrating_away(self.vm).unwrap_or(false) {
+            std::thread::sleep(RETRY_PAUSE);
+        }
         if stays { Ok(uncopied) } else { restamp(self.site, self.vm, self.number) }
     }
 

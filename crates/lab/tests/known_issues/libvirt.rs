@@ -164,6 +164,8 @@ scripts! {
     #[ignore = "needs real libvirt"]
     saved_desktops_early_revert_resets_disk, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
+    crowd_of_migrations_holds_writes, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
     rollout_resets_what_saved_vm_reads, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     rollout_resets_saved_persistent_clone, [Namespaces, Qemu], Fixed;

@@ -191,3 +191,16 @@ fn a_vm_that_gets_its_first_disk_by_a_copy_is_saved_and_restored() {
     libvirt.blockpool(&["await-vm", disk, "vm", &token, "--root"]).arg(&libvirt.folder).succeeds();
     libvirt.launch(Some("restore"), &libvirt.save()).unwrap();
 }
+
+#[test]
+fn a_new_watcher_sends_no_stamp_that_would_wait_for_a_migration() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.put("job", "Unbounded\nOperation: Outgoing migration");
+    let stamp = libvirt.start();
+    let looks = || fs::read_to_string(libvirt.folder.join("asked")).unwrap_or_default().lines().count();
+    wait_until("the watcher has looked again", || looks() >= 3 || libvirt.metadata_now() != stamp);
+    assert_eq!(libvirt.metadata_now(), stamp);
+    libvirt.put("job", "Failed");
+    wait_until("the stamp has changed", || libvirt.metadata_now() != stamp);
+}
