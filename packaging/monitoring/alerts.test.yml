@@ -184,6 +184,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: blockpool}
             exp_annotations: {summary: "The array has only 10% of its room left"}
+      - {alertname: BlockpoolArrayFull, eval_time: 9m, exp_alerts: []}
+
+  - interval: 1m
+    input_series:
+      - {series: 'blockpool_array_free_bytes{job="blockpool", instance="a"}', values: 50 6x9}
+      - {series: 'blockpool_array_size_bytes{job="blockpool", instance="a"}', values: 100x10}
+    alert_rule_test:
+      - alertname: BlockpoolArrayFull
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: blockpool}
+            exp_annotations: {summary: "The array is full, or nearly so"}
 
   - interval: 1m
     input_series:

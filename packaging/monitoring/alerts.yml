@@ -120,6 +120,14 @@ groups:
         annotations:
           summary: "A power cut now would lose over 30 s of the writes on {{ $labels.instance }}"
 
+      # Hosts stop logging at up to 6%, and then make no request that could fail.
+      - alert: BlockpoolArrayFull
+        expr: min by (job) (blockpool_array_free_bytes / blockpool_array_size_bytes) < 0.08
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The array is full, or nearly so"
+
       - alert: BlockpoolArrayFillingUp
         expr: min by (job) (blockpool_array_free_bytes / blockpool_array_size_bytes) < 0.15
         for: 5m
@@ -128,7 +136,7 @@ groups:
           summary: "The array has only {{ $value | humanizePercentage }} of its room left"
 
       - alert: BlockpoolWritersThrottled
-        expr: sum without (reason) (max_over_time(blockpool_disks_throttled[90s])) > 0
+        expr: sum without (reason) (max_over_time(blockpool_disks_throttled[2m])) > 0
         for: 15m
         labels: {severity: warning}
         annotations:

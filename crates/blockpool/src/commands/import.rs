@@ -5,7 +5,7 @@ use super::claims::path_in_command;
 use super::disk_names::Heir;
 use super::folders::{compare_home, open_closed};
 use super::limits::{check_name, check_size};
-use super::unpack::{AS_IS, can_unpack, ensure_no_cut_vhd, unpack};
+use super::unpack::{AS_IS, can_unpack, ensure_name_allows_raw, unpack};
 use super::upgrade::ensure_old_daemons_have_ended;
 use super::volumes::{Stamp, open_afresh};
 use super::writers::ensure_no_writer;
@@ -55,7 +55,7 @@ impl Operator {
         self.ensure_is_whole(&file).await?;
         let source = self.drained_disk_in(&file, size_bytes).await?;
         if !is_packed && content == Content::RawOnly && source.is_none() {
-            ensure_no_cut_vhd(path, AS_IS).with_context(|| format!("can't import {shown}"))?;
+            ensure_name_allows_raw(path, AS_IS).with_context(|| format!("can't import {shown}"))?;
         }
         let command = import_command(path, content)?;
         let (claims, claim) = (self.claims(), Claim::to_make(command));

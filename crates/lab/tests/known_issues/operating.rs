@@ -85,4 +85,8 @@ scripts! {
     earlier_versions_import_cannot_be_repeated, [], Fixed;
     #[ignore = "takes minutes, and the rules have a test of their own"]
     throttled_writer_raises_no_alert, [], Fixed;
+    #[ignore = "takes minutes, and the rules have a test of their own"]
+    full_array_raises_no_critical_alert, [Fuse], Fixed;
+    array_without_inodes_shows_ok, [Root, LoopDevices], Open("inodes left, and status says");
+    recover_stuck_without_inodes, [Root, LoopDevices], Open("no disk can be deleted to make room for it");
 }

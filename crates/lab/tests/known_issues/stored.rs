@@ -56,4 +56,6 @@ scripts! {
     #[ignore = "needs an earlier release"]
     upgrade_erases_full_clones_writes, [Root, LoopDevices], Fixed;
     cut_resized_qcow2_is_imported_empty, [], Fixed;
+    lzma_and_old_tar_are_imported_as_raw, [], Fixed;
+    check_waits_silently_for_failing_mount, [Fuse], Fixed;
 }

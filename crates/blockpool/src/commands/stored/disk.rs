@@ -79,6 +79,8 @@ impl Source<'_> {
         let (mut disk, images) = match self {
             Source::Cluster(operator) => {
                 let record = operator.disk(name).await?;
+                // Reads of a folder outwait a missing array.
+                operator.array.probe().await?;
                 let witness = operator.etcd.furthest_witness(record.id).await?;
                 let disk = open_folder(Storage::of(&operator.array), record.id, witness, tolerance, reach).await?;
                 (disk, Vec::from_iter(record.origin))

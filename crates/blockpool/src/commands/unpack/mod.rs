@@ -84,14 +84,20 @@ pub(super) fn unpack(source: File, path: &Path, size_bytes: Option<u64>, content
             let raw = temporary_file()?;
             convert::to_raw(format, suffix == convert::suffix_of(format), as_is, &copy, &raw, bars).map(|()| raw)
         }
-        _ => ensure_no_cut_vhd(path, as_is).map(|()| copy),
+        _ => ensure_name_allows_raw(path, as_is).map(|()| copy),
     }
 }
 
-/// For a file that looks raw. Only its last sector tells a fixed VHD from a raw disk.
-pub(super) fn ensure_no_cut_vhd(path: &Path, as_is: &str) -> Result<()> {
+/// For a file that looks raw. Only its last sector tells a fixed VHD from a raw disk, and LZMA and old tar files have no
+/// magic number.
+pub(super) fn ensure_name_allows_raw(path: &Path, as_is: &str) -> Result<()> {
+    let suffix = inner_suffix(path);
     ensure!(
-        inner_suffix(path) != "vhd",
+        !["lzma", "tlz", "tar", "tgz", "txz"].contains(&&*suffix),
+        "its name says that it is packed (.{suffix}); unpack it and import the disk, or if it is a raw disk, {as_is}"
+    );
+    ensure!(
+        suffix != "vhd",
         "its name says VHD, but it lacks a VHD's end, so it is cut short; get it again, or if it is a raw disk, {as_is}"
     );
     Ok(())

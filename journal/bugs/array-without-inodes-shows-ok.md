@@ -1,0 +1,9 @@
+# array-without-inodes-shows-ok
+
+**Found** by a model, as a tester. The array has no inode left, and `disk create` fails with "No space left on device". `status` says OK until a guest's writes can't be logged.
+
+That breaks P52, and power-cuts.md, by which `status` warns long before the array is full.
+
+**Cause.** `Room` has only bytes. `upgrade` alone looks at `f_favail`.
+
+**Open.** No fix was built. Reporting no room when no inode is left would also stop the logging into files that exist, so `Room` needs a count of its own.
