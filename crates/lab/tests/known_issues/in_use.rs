@@ -27,6 +27,7 @@ scripts! {
     broken_connection_frees_running_disk, [Qemu], Fixed;
     broken_connection_lets_reader_mix, [Qemu], Fixed;
     attach_takes_disk_over_broken_connection, [Qemu], Open("from a running VM whose connection was broken");
+    socket_relay_lets_reader_mix, [Qemu], Open("the reader behind the relay has gone on");
     closing_proxy_lets_reader_mix, [Qemu], Fixed;
     probe_frees_tcp_vms_disk, [Qemu], Fixed;
     lost_tcp_vm_pins_waiting_disk, [Qemu], Fixed;
