@@ -1,6 +1,6 @@
 //! Tells a disk's head what its VM's manager knows: that the guest runs, is saved, or has never run.
 
-use super::Operator;
+use super::{Operator, on_array};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::{AttachmentChange, DiskId, Standing, Token};
 use blockpool_cluster::etcd::{Named, Versions};
@@ -72,10 +72,13 @@ impl Operator {
 
     /// The guest of this token may have written to other disks, so its save is used up whatever this one shows.
     pub(crate) async fn close_resumption(&self, disk: &str, token: Token) -> Result<()> {
-        if let Some(Named::Disk(record)) = self.find_name(disk).await?.map(|name| name.named)
-            && self.etcd.resumption(record.id).await?.is_some_and(|it| it.token == token)
-        {
+        let Some(Named::Disk(record)) = self.find_name(disk).await?.map(|name| name.named) else { return Ok(()) };
+        if self.etcd.resumption(record.id).await?.is_some_and(|it| it.token == token) {
             self.etcd.forget_resumption(record.id).await?;
+        }
+        let notices = on_array(self.notices.resumptions(record.id)).await?;
+        if notices.iter().any(|notice| notice.starts_with(&format!("{}.", token.0))) {
+            on_array(self.notices.remove_resumptions(&[record.id])).await?;
         }
         Ok(())
     }
