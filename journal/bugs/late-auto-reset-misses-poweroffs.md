@@ -9,4 +9,4 @@ That breaks P75.
 
 **Test.** The script of this name, and `a_vm_that_gets_auto_reset_while_it_runs_is_not_left_to_restart_at_its_poweroff`.
 
-**Cost.** Each such VM connects to etcd every 3 s. A poweroff within that time of the switch still counts as a reboot.
+**Cost.** Each such VM connects to etcd every 3 s. A poweroff within that time of the switch [still counts as a reboot](poweroff-right-after-auto-reset-is-missed.md).

@@ -9,4 +9,4 @@ That breaks P74.
 
 **Test.** The script of this name.
 
-**Cost.** Such a task is refused while the token's host is silent and not reported off. The reverse case is left: the rescue VM runs, and the volume's own stopped VM is cloned. That looks like a VM that HA has moved.
+**Cost.** Such a task is refused while the token's host is silent and not reported off. [The reverse case](cloned-owner-takes-rescue-vms-volume.md) is left: the rescue VM runs, and the volume's own stopped VM is cloned. That looks like a VM that HA has moved.

@@ -144,6 +144,10 @@ scripts! {
     #[ignore = "needs real libvirt"]
     save_with_xml_after_dump_is_lost, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
+    plug_that_qemu_refuses_resets_saved_desktop, [Namespaces, Qemu], Open("no guest has got the disk, but the save is lost");
+    #[ignore = "needs real libvirt"]
+    poweroff_right_after_auto_reset_is_missed, [Namespaces, Qemu], Open("the poweroff has passed for a reboot");
+    #[ignore = "needs real libvirt"]
     transient_overlay_loses_its_base, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     used_save_is_restored_on_written_overlay, [Namespaces, Qemu], Fixed;

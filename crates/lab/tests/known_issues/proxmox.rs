@@ -13,6 +13,7 @@ scripts! {
     task_takes_volume_during_restart, [Qemu], Fixed;
     rollout_resets_hibernated_proxmox_vm, [Qemu], Fixed;
     stopped_vms_clone_takes_running_volume, [Qemu], Fixed;
+    cloned_owner_takes_rescue_vms_volume, [Qemu], Open("has taken the volume from the rescue VM");
     start_on_former_target_hangs, [Qemu], Fixed;
     ejected_volume_cannot_be_freed, [Qemu], Fixed;
     other_vms_snapshot_drops_handover, [Qemu], Fixed;
