@@ -80,4 +80,6 @@ scripts! {
     absent_host_lets_two_log_into_copy, [], Fixed;
     #[ignore = "depends on the clock"]
     copy_passes_for_failed_mount, [], Open("a durable flush was answered from the copy");
+    #[ignore = "takes minutes, and depends on the machine"]
+    many_busy_disks_outgrow_memory, [Fuse], Open("the daemon has taken");
 }
