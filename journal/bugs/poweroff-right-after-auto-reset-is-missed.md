@@ -5,7 +5,10 @@ The guest boots again from the last user's data (P75). The next poweroff resets 
 
 **Cause.** `disk auto-reset` returns before the VM's watcher has asked for the switch and taken that setting back.
 
-**Open.** The script of this name shows it. No fix was built, and these were only weighed:
+**Open.** The script of this name shows it.
+
+**Tried.** The watcher was made to end such a VM at libvirt's event of a shutdown. The script still failed, also with a virsh that is not slow: with that setting libvirt 11.3 tells only of a reboot, which must keep the disk.
+These were only weighed:
 
 | Option | Why not |
 |---|---|
