@@ -16,14 +16,26 @@ A model listed the tests that had been eased since 0.2.0 (T), the promises that 
 | T2, T4 to T6, T9, T12 to T15, T18 to T31 | | See below |
 | W8 | A destination is answered without peers | Only once those bytes are on the array or a peer has confirmed them. P1 still names the exception |
 | W12, C3 | A delete ignores readers | Fixed: [delete-ignores-readers](bugs/delete-ignores-readers.md) |
-| The other W rows | | Not gone through |
+| W2 | An adopted volume may go back unnoticed | Kept for every block that a host has read. Nothing exists to compare the others with |
+| W3, W10, W11, W14, W25 | Attachments, layered disks, and fewer peers and kinds of mount | They are the preview's design, and its changelog has the steps. Unchanged |
+| W4, W9 | A disk's space, and drains on a full array | A store that is written once needs slack. Unchanged, and drain-waits-for-cleaners-reserve is open |
+| W5, W18 | Without etcd, a silent owner's disk waits | Open: silent-owner-waits-for-etcd |
+| W6 | Without the array, a disk that loses a holder waits | No fix: [cached-reads-without-the-array.md](cached-reads-without-the-array.md) |
+| W13 | A reopen waits for a fence | See reopen-waits-for-fence |
+| W15 to W17, W21 | Claims about speed | Left, since no speed work was done |
+| W19, W20, W22, W24 | Sentences that left guarantees.md | Not put back. P21, P45 and P18 are unchanged, and the daemon still ignores SIGHUP |
+| W23 | A shutdown after etcd loses nothing | ups-stops-etcd-first shows that it holds |
 | C1, C6 | The version's number, and the README's claim | Mended |
 | C2, C7, C9, C17, C19, C20, C22, C24 to C29, C31, C32 | The manual or the help described something wrongly | Mended there |
 | C33 | Dead links | Mended in the changelog. The package's docs/ still links outside itself |
 | C12 | Floods lock nobody out | Open: speaking-flood-drops-callers |
 | C13 to C15, C23 | A promise against a known issue | Each has its bug, fixed or in the README |
 | C8, C21, C30 | The manual or the changelog left out a condition | Mended there |
-| C4, C5, C10, C11, C16 | | Not settled |
+| C4 | What waits for a fence | Durable flush no longer does. S13 now names the rest, which all need the volume |
+| C5 | A reopen with a host that stays off | If that host held the log, the operator must first say that it is off, as the manual says. `forget` no longer stands in for that, so P42 holds without a fence only for an earlier owner. The check plays both |
+| C10 | Which requests fail | P18 is about lack of room or peers. A damaged block is a failing read, and an ended token is P16's. Unchanged |
+| C11 | The daemon's memory | The packaged settings now name the 48 MiB. many-busy-disks-outgrow-memory is open |
+| C16 | Each block once | That holds for a cell's shared cache. A host's copies for its own guests come on top. Unchanged |
 
 ## The other eased tests
 

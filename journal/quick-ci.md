@@ -28,7 +28,7 @@ Even perfectly packed, that is 25 minutes. So some work had to get cheaper too.
 | Parts side by side (`scripts/run-tests`). What has no clock runs at idle priority | Most of the rest |
 | One and a half labs for each core in `interrupted_commands` | 862 s against 929, in one run each. The guess was that it would fill the quarter of the machine that was idle, but that stayed idle |
 
-The order is: the build; then torture beside all other tests on real processes; then NFS beside `interrupted_commands`, which is niced; and last the three timed tests, alone.
+The order was then: the build; then torture beside all other tests on real processes; then NFS beside `interrupted_commands`, which is niced; and last the three timed tests, alone.
 The locks that kept those three alone hold only within one process, so the order takes their place. No check was dropped, and nothing is retried.
 
 ## Runs
