@@ -52,10 +52,27 @@ fn no_seed_breaks_a_rule() {
 /// See journal/bugs/simulator-misjudges-rare-endings.md.
 #[test]
 fn rare_endings_that_are_right_break_no_rule() {
-    for seed in [91001261, 91002959, 92003145] {
-        let findings = search(seed..seed + 1, 1, 1, |_| true, || {});
-        assert!(findings.violations.is_empty(), "{:#?}", findings.violations);
-    }
+    [91001261, 91002959, 92003145].into_iter().for_each(must_pass);
+}
+
+fn must_pass(seed: u64) {
+    assert_eq!(run(seed, false).violation, None);
+}
+
+/// A known issue.
+#[test]
+#[ignore = "a seed may play differently after any change to the core"]
+#[should_panic(expected = "waiting for troubles to end")]
+fn no_trouble_outlives_its_cause() {
+    [92021254, 92008819, 93004436].into_iter().for_each(must_pass);
+}
+
+/// A known issue.
+#[test]
+#[ignore = "a seed may play differently after any change to the core"]
+#[should_panic(expected = "DurableLost")]
+fn a_reopen_takes_no_batch_that_only_an_old_handle_shows_whole() {
+    must_pass(93005101);
 }
 
 #[test]
