@@ -70,6 +70,14 @@ fn no_trouble_outlives_its_cause() {
 /// A known issue.
 #[test]
 #[ignore = "a seed may play differently after any change to the core"]
+#[should_panic(expected = "Reader, waits")]
+fn a_forwarded_read_goes_on_soon_after_a_pause_without_etcd() {
+    must_pass(93017402);
+}
+
+/// A known issue.
+#[test]
+#[ignore = "a seed may play differently after any change to the core"]
 #[should_panic(expected = "DurableLost")]
 fn a_reopen_takes_no_batch_that_only_an_old_handle_shows_whole() {
     must_pass(93005101);
