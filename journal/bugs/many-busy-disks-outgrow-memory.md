@@ -3,11 +3,9 @@
 **Found** by a model, as a tester.
 
 **How it shows.** A host has `memory = "128MiB"` and 300 clones, whose guests read, write and trim in 3 and 1023 KiB. There is no fault. The daemon's peak is 186 MiB after 10 s, 210 after 40 s and 228 after 100 s. With 150 disks and 8191 KiB it was 193 MiB after 36 s, and with 5 disks it stays at 158. With 1 GiB and the same 300 disks it was 163 MiB over after two minutes, and still rising.
-**How it shows.** A host has `memory = "128MiB"` and 300 clones, whose guests read, write and trim in 3 and 1023 KiB. There is no fault. The daemon's peak is 186 MiB after 10 s, 210 after 40 s and 228 after 100 s. With 150 disks and 8191 KiB it was 193 MiB after 36 s, and with 5 disks it stays at 158. Larger hosts were not tried.
 
 **Promise.** P55: a daemon stays within `host.memory` and 48 MiB, for which the manual says to leave 64.
 
 **Cause.** Not known. Something for each busy disk is not counted, and `Overrun` takes at most a sixteenth of the memory from the cache to make up for it.
 
 **Open.**
-**Open,** and untried. The script of this name shows it.

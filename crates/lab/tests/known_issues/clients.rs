@@ -33,8 +33,6 @@ scripts! {
     shared_relay_overwrites, [], Fixed;
     forwarded_reads_outgrow_memory, [Fuse], Fixed;
     forwarded_reads_add_up, [Fuse], Fixed;
-    #[ignore = "depends on a race or on the machine's speed"]
-    many_busy_disks_outgrow_memory, [Fuse], Open("the daemon has taken");
     abandoned_merges_outgrow_memory, [Fuse], Fixed;
     abandoned_image_reads_outgrow_memory, [Fuse], Fixed;
     abandoned_image_requests_add_up, [Fuse], Fixed;

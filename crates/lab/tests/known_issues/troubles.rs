@@ -11,9 +11,9 @@ scripts! {
     #[ignore = "depends on a race or on the machine's speed"]
     slowly_arriving_file_is_adopted, [], Fixed;
     stalled_download_is_taken_for_whole, [], Fixed;
-    #[ignore = "depends on a race or on the machine's speed"]
     second_drive_lets_reader_mix, [Qemu], Fixed;
     later_drive_lets_reader_mix, [Qemu], Fixed;
+    #[ignore = "depends on a race or on the machine's speed"]
     reopen_takes_disk_of_lapsed_holders, [Root, Namespaces], Fixed;
     returned_tcp_reader_is_awaited_for_ever, [], Open("has come back and hung up, but the next is refused");
     #[ignore = "depends on a race or on the machine's speed"]

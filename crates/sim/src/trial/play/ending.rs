@@ -4,7 +4,7 @@ use super::world::World;
 use crate::trial::model::content::{CELLS, Kind};
 use crate::trial::model::subject::{Guest, Role};
 use crate::trial::model::verdict::{Checked, Verdict};
-use blockpool_block::AttachmentChange;
+use blockpool_block::{ArrayError, AttachmentChange};
 use blockpool_disk::{Command, CommandError, Switches, Tenure, Trouble};
 use std::time::Duration;
 
@@ -28,13 +28,12 @@ impl World {
 
         let calm = self.now;
         let is_answered = |world: &World| world.check_answered_within(world.now.since(calm)).is_ok();
-        // A dead host's rename may land only now, and name holders that have all ended.
-        self.wait_until(30, "requests to be answered", is_answered, World::reopen_all)
+        self.wait_until(30, "requests to be answered", is_answered, World::reopen_after_late_renames)
             .or_else(|_| self.check_answered_within(self.now.since(calm)))?;
         self.wait_until(30, "commands", |world| world.commands.is_empty(), |_| {})?;
         // Reads of an index go on failing and hanging.
         self.wait_until(300, "reads of images", |world| world.image_reads.is_empty(), |_| {})?;
-        self.wait_until(20, "troubles to end", World::is_untroubled, World::reopen_all)?;
+        self.wait_until(20, "troubles to end", World::is_untroubled, World::reopen_after_late_renames)?;
         self.restore_write_through(suspended)?;
         self.live_subjects().into_iter().try_for_each(|subject| self.use_once_more(subject))?;
         self.come_to_rest()
@@ -120,7 +119,18 @@ impl World {
     }
 
     fn reopen_all(&mut self) {
-        for subject in self.awaiting_reopen().into_iter().filter(|_| self.commands.is_empty()).collect::<Vec<_>>() {
+        self.reopen_each(self.awaiting_reopen());
+    }
+
+    /// A dead host's rename may land after the other reopens, and name holders that have all ended.
+    fn reopen_after_late_renames(&mut self) {
+        let mut subjects = self.awaiting_reopen();
+        subjects.retain(|subject| self.head(*subject).is_some_and(|head| self.late_heads.contains(&head.name())));
+        self.reopen_each(subjects);
+    }
+
+    fn reopen_each(&mut self, subjects: Vec<usize>) {
+        for subject in subjects.into_iter().filter(|_| self.commands.is_empty()).collect::<Vec<_>>() {
             let host = self.any_host();
             self.reopen(subject, host);
         }
@@ -135,7 +145,7 @@ impl World {
         let connection =
             |world: &World| world.guests.iter().enumerate().rfind(is_new).and_then(|(_, guest)| guest.connection);
         let attach = |world: &mut World| {
-            world.reopen_all();
+            world.reopen_after_late_renames();
             let host = world.any_host();
             if world.commands.is_empty() && world.guests.iter().enumerate().rfind(is_new).is_none() {
                 world.start_vm(subject, host);
@@ -188,7 +198,9 @@ impl World {
             let id = self.subjects[subject].id;
             self.command(0, id, Command::Tidy, move |world, finished| {
                 // Only a write shows a host that its session has been fenced. A daemon's sweeper tries again too.
-                if let Some(Err(CommandError::Waits(Trouble::Array(_)))) = finished {
+                if let Some(Err(CommandError::Waits(Trouble::Array(why)))) = finished
+                    && why.ends_with(&ArrayError::Fenced.to_string())
+                {
                     world.command(0, id, Command::Tidy, |_, _| Ok(()));
                 }
                 Ok(())

@@ -130,6 +130,9 @@ impl World {
                 if !is_heard || !self.is_running(host) {
                     self.count("rename landed unheard");
                 }
+                if self.is_calm() && !self.is_running(host) {
+                    self.late_heads.push(to.clone());
+                }
                 self.head_changed(disk, from, to)?;
             }
             (Ok(FolderReply::Bytes(bytes)), _) if is_read && self.has(Fault::ArrayFlaky) && self.dice.percent(5) => {

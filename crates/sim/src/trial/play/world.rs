@@ -9,7 +9,7 @@ use crate::trial::model::plan::{Fault, Plan, Scene};
 use crate::trial::model::subject::{Connection, Guest, ImageRead, Subject};
 use crate::trial::model::tamper::Tamperer;
 use crate::trial::model::verdict::{Checked, Verdict};
-use blockpool_block::{DiskId, Incarnation, Member, Random, Time, VolumeId};
+use blockpool_block::{DiskId, HeadName, Incarnation, Member, Random, Time, VolumeId};
 use blockpool_disk::{CommandError, ConnectionId, Head, Outcome, Witness};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -35,6 +35,8 @@ pub(crate) struct World {
     pub nodes: Vec<Node>,
     /// The runs that have ended without having left in good order.
     pub crashed: BTreeSet<Incarnation>,
+    /// The heads that a dead host's rename has made after the faults had ended.
+    pub late_heads: Vec<HeadName>,
     /// Those that etcd still lists, and when each last renewed its lease.
     pub lingering: Vec<(Member, Time)>,
     pub array: Array,
@@ -76,6 +78,7 @@ impl World {
             is_traced,
             coverage: BTreeMap::new(),
             crashed: BTreeSet::new(),
+            late_heads: Vec::new(),
             lingering: Vec::new(),
             array: Array::default(),
             mount: Mount::default(),
