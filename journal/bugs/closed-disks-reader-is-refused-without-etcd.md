@@ -12,4 +12,4 @@ The reader is let in with that size and content. Both are checked against a conf
 
 **Cost.** Such a handshake takes a quarter of a second longer than the attempt to reach etcd.
 
-**Left.** If the array or the disk's owner is down as well, nobody knows the size, and the reader is refused after 30 s. The reads of a closed disk [still wait for etcd](backup-hangs-while-etcd-is-down.md).
+**Left.** If the array or the disk's owner is down as well, nobody knows the size, and the reader is refused after 30 s. So it is [if etcd has died amid a change of the head](reader-is-refused-amid-change-without-etcd.md). The reads of a closed disk [still wait for etcd](backup-hangs-while-etcd-is-down.md).

@@ -41,6 +41,8 @@ scripts! {
     known_reader_waits_for_etcd, [], Fixed;
     new_reader_gets_errors_after_reset, [], Fixed;
     reader_from_before_start_waits_for_etcd, [], Fixed;
+    #[ignore = "takes 35 s"]
+    reader_is_refused_amid_change_without_etcd, [], Open("has had the disk open lets no reader in");
     closed_disks_reader_is_refused_without_etcd, [], Fixed;
     parallel_copy_of_grown_disk_is_short, [Namespaces], Fixed;
     reader_is_offered_stale_size, [], Fixed;
