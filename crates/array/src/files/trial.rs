@@ -90,14 +90,18 @@ impl Trials {
 
     /// Begins to find out whether `new` is only a new mount of the former directory.
     pub fn compare(&self, former: &Arc<Directory>, new: &Directory) -> Option<Comparison> {
-        (self.confirmed.is_on(former) || self.agreed.is_on(former)).then_some(())?;
+        if !self.confirmed.is_on(former) && !self.agreed.is_on(former) {
+            // Its doubt passes on to any directory but the one that it had replaced.
+            return former.comparison.clone().filter(|it| !has_visit(new, it.trial).unwrap_or(false));
+        }
         let (former, new) = (former.clone(), Directory::open(&new.path(), new.generation).ok()?);
         let (differs, trial) = (Arc::<OnceLock<bool>>::default(), VisitId(rand::random()));
-        let comparison = Comparison { began: Instant::now(), differs: differs.clone() };
+        let comparison = Comparison { trial, began: Instant::now(), differs: differs.clone() };
         let compare = move || {
             let is_made = File::create_new(former.join(visit_file(trial))).is_ok();
-            _ = differs.set(is_made && matches!(has_visit(&new, trial), Ok(false)));
-            _ = former.remove(&visit_file(trial));
+            if !*differs.get_or_init(|| is_made && matches!(has_visit(&new, trial), Ok(false))) {
+                _ = former.remove(&visit_file(trial));
+            }
         };
         std::thread::Builder::new().spawn(compare).ok().map(|_| comparison)
     }
@@ -135,7 +139,7 @@ fn weigh(sighting: Sighting, directory: &Directory, others: &dyn Others) -> Sigh
 }
 
 pub(super) fn may_be_other_folder(directory: &Directory) -> bool {
-    let Some(Comparison { began, differs }) = &directory.comparison else { return false };
+    let Some(Comparison { began, differs, .. }) = &directory.comparison else { return false };
     differs.get().copied().unwrap_or_else(|| began.elapsed() < FORMER_ANSWERS_WITHIN)
 }
 
