@@ -38,8 +38,7 @@ impl Operator {
         if let Some(image) = &image {
             self.prepare_for_clones(image).await;
         }
-        let saves =
-            if if_attached == IfAttached::Refuse { self.etcd.versions_at_all_saves().await? } else { Vec::new() };
+        let saves = self.saves_to_spare(if_attached).await?;
         let reset = async |disk: &DiskRecord| {
             let first = FirstLook::default();
             let ensure_free = async |head: &Head| {

@@ -66,9 +66,7 @@ impl Operator {
         let (head, description) = self.look_up(&record).await?;
         let (snapshot, first) = (snapshot_named(&description, disk, name)?, FirstLook::default());
         self.ensure_unused(&record, &head, if_attached).await.and(first.ensure_no_writer_since(&record, &head))?;
-        if if_attached == IfAttached::Refuse {
-            self.ensure_no_saved_reader(disk, &self.etcd.versions_at_all_saves().await?).await?;
-        }
+        self.ensure_no_saved_reader(disk, &self.saves_to_spare(if_attached).await?).await?;
         self.ensure_sound(&record, snapshot).await.with_context(|| format!("disk {disk} is left as it is"))?;
         first.ensure_no_writer_since(&record, &self.head(&record).await?)?;
         self.alter_and_drain(&record, Change::Revert { name: snapshot.pinned_name() }, if_attached).await

@@ -1,6 +1,6 @@
 //! Tells a disk's head what its VM's manager knows: that the guest runs, is saved, or has never run.
 
-use super::{Operator, on_array};
+use super::{IfAttached, Operator, on_array};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::{AttachmentChange, DiskId, Standing, Token};
 use blockpool_cluster::etcd::{Named, Versions};
@@ -28,6 +28,9 @@ pub struct Parting {
     /// The guest was restored, and may have written to other disks than it had then.
     #[serde(default)]
     pub closes_resumption: bool,
+    /// The VM is saved with no read-only disk, so any versions that etcd has are an earlier save's.
+    #[serde(default)]
+    pub drops_versions: bool,
 }
 
 impl Parting {
@@ -57,6 +60,9 @@ impl Operator {
         {
             ensure!(began.elapsed() < HANDOVER_WITHIN, "the saved VM's migration has yet to hand disk {disk} over");
             sleep(POLL).await;
+        }
+        if parting.drops_versions && self.attachments_of(disk).await?.last_writer == Some(token) {
+            self.etcd.forget_versions_at_save(self.disk(disk).await?.id).await?;
         }
         self.change_by_head(disk, |head| {
             let saved = parting.marks.saved.or((parting.may_be_saved && head.switches.auto_reset).then_some(true));
@@ -165,6 +171,10 @@ impl Operator {
         dropped.retain(|name, _| !names.contains(&**name));
         let (older, dropped) = (sum(versions), sum(dropped));
         Ok([kept, kept ^ dropped, older, older ^ dropped])
+    }
+
+    pub(super) async fn saves_to_spare(&self, if_attached: IfAttached) -> Result<Vec<(DiskId, Versions)>> {
+        Ok(if if_attached == IfAttached::Refuse { self.etcd.versions_at_all_saves().await? } else { Vec::new() })
     }
 
     /// Fails if one of these saves can still be restored, and its VM reads this disk by its plain name.

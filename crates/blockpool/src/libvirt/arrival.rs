@@ -95,6 +95,11 @@ async fn arrive(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Files, 
     let is_snapshots = files.has_snapshot_with(domain.stamp.serial)?;
     if announcement.is_none() && has_live_xml && is_snapshots {
         admission::for_revert(&domain.stamp, &shared)?;
+        // The end of the VM has made this the last writer of all its disks, also of those that had left it.
+        let mut unplugged = domain.stamp.unplugged.clone();
+        unplugged.extend(domain.stamp.tokens.keys().map(|disk| (disk.clone(), vm.ended_for_snapshot())));
+        unplugged.retain(|disk, _| wanted.iter().all(|it| it.disk != *disk));
+        site.ledger.note_unplugged(vm, &unplugged)?;
     }
     let is_revert = |head: &Head| {
         let has_just_ended = head.attachments.last_writer == Some(vm.ended_for_snapshot());
@@ -181,6 +186,9 @@ pub async fn started(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
             "libvirt is loading a snapshot of the memory alone, and disk {disk} may have changed since; {}",
             admission::BOOT
         );
+    }
+    if !site.ledger.unplugged(vm)?.is_empty() && domain.announcement.is_none() && files.is_booting()? {
+        site.ledger.note_unplugged(vm, &[].into())?;
     }
     if !unstarted.spared.is_empty() && files.is_booting()? {
         let mut spared = site.ledger.held(vm)?;

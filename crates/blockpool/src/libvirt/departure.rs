@@ -57,13 +57,14 @@ pub async fn release(site: &Site, domain: &Domain, files: &Files, reason: &str) 
         Stage::Resumed => reason == "failed" && domain.announcement.is_some(),
     };
     let closes_resumption = site.has_outgrown_restore(domain).unwrap_or(true);
+    let drops_versions = is_save && site.shared_by(domain).is_empty();
     let was_saving = new_save.is_some() || site.ledger.was_saving(&domain.uuid);
     let step = |held: &Held| match step_for(site, domain, held, reason, name_of_save(held)) {
         Step::Part(mut parting) => {
             if parting.may_be_saved && was_saving {
                 parting.marks.saved = Some(true);
             }
-            Step::Part(Parting { closes_resumption, ..parting })
+            Step::Part(Parting { closes_resumption, drops_versions, ..parting })
         }
         step => step,
     };

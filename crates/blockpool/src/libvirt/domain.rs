@@ -6,7 +6,7 @@ use blockpool_block::{AttachmentName, Token};
 use quick_xml::Reader;
 use quick_xml::events::Event;
 use roxmltree::{Document, Node};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Deref;
 use std::path::PathBuf;
@@ -27,6 +27,8 @@ pub struct Domain {
     pub overlays: BTreeMap<String, String>,
     /// The local files that libvirt knows to have no backing store.
     pub whole_files: Vec<String>,
+    /// Each export with libvirt's number for it, which is another after each insertion.
+    pub insertions: BTreeSet<(String, String)>,
     /// libvirt then takes a shutdown for a reboot, and calls no hook.
     pub restarts_on_poweroff: bool,
     pub stamp: Stamp,
@@ -78,6 +80,8 @@ impl Domain {
         let parts = root.children().filter(|part| part.has_tag_name("devices") || part.has_tag_name("os"));
         let nodes = parts.flat_map(|part| part.descendants());
         let sources = nodes.clone().filter_map(Source::of).collect();
+        let insertion = |node: Node| Some((node.attribute("name")?.into(), node.attribute("index")?.into()));
+        let insertions = nodes.clone().filter(|node| node.has_tag_name("source")).filter_map(insertion).collect();
         let disks = nodes.clone().filter(|node| node.has_tag_name("disk"));
         let target = |disk| attribute_of(disk, "target", "dev");
         let targets = disks.clone().filter_map(target).collect();
@@ -114,6 +118,7 @@ impl Domain {
             writable_targets,
             overlays,
             whole_files,
+            insertions,
             restarts_on_poweroff,
             stamp,
             announcement,

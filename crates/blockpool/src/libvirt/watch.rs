@@ -75,6 +75,7 @@ pub async fn watch(config: &Path, vm: &Uuid, root: &Path, number: u64, may_be_in
         overlaid: BTreeSet::new(),
         has_closed_restore: false,
         lacks_versions: false,
+        insertions: BTreeSet::new(),
         unguarded: Vec::new(),
         guard_at: Instant::now(),
     };
@@ -110,6 +111,8 @@ struct Watcher<'a> {
     has_closed_restore: bool,
     /// etcd has yet to tell the version of a read-only disk that the VM has got.
     lacks_versions: bool,
+    /// Those of the XML for which the versions were last noted.
+    insertions: BTreeSet<(String, String)>,
     /// The disks that the VM writes, if it restarts at a poweroff.
     unguarded: Vec<String>,
     /// When to ask next whether one of those has auto-reset.
@@ -386,16 +389,21 @@ impl Watcher<'_> {
     }
 
     /// For the read-only disks that the VM has got or lost with no hook, such as CDs.
-    async fn note_shared(&self, domain: &Domain) -> Result<()> {
+    async fn note_shared(&mut self, domain: &Domain) -> Result<()> {
         let (mut names, noted) = (self.site.shared_by(domain), self.site.ledger.shared_at_arrival(self.vm)?);
         let mut versions = noted.clone();
-        versions.retain(|name, _| names.remove(&**name));
+        let is_reinserted = |name: &String| {
+            let earlier = Vec::from_iter(self.insertions.iter().filter(|(export, _)| export == name));
+            !earlier.is_empty() && !earlier.iter().any(|it| domain.insertions.contains(it))
+        };
+        versions.retain(|name, _| !is_reinserted(name) && names.remove(&**name));
         if !names.is_empty() {
             versions.extend(self.site.operator().await?.versions_of(&names).await?);
         }
         if versions != noted && self.is_wanted()? {
             self.site.ledger.note_shared(self.vm, &versions)?;
         }
+        self.insertions.clone_from(&domain.insertions);
         Ok(())
     }
 

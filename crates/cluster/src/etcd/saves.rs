@@ -39,6 +39,10 @@ impl Etcd {
         self.txn(vec![], vec![put(&keys::last_save(disk), encode(versions))], vec![]).await.map(drop)
     }
 
+    pub async fn forget_versions_at_save(&self, disk: DiskId) -> Result<(), EtcdError> {
+        self.txn(vec![], vec![delete(&keys::last_save(disk))], vec![]).await.map(drop)
+    }
+
     pub async fn versions_at_all_saves(&self) -> Result<Vec<(DiskId, Versions)>, EtcdError> {
         let mut saves = Vec::new();
         for entry in self.list(keys::LAST_SAVES).await? {

@@ -148,6 +148,8 @@ scripts! {
     #[ignore = "needs real libvirt"]
     poweroff_right_after_auto_reset_is_missed, [Namespaces, Qemu], Open("the poweroff has passed for a reboot");
     #[ignore = "needs real libvirt"]
+    snapshot_after_new_cd_resumes_on_changed_disk, [Namespaces, Qemu], Open("resumed on a CD that has changed since");
+    #[ignore = "needs real libvirt"]
     transient_overlay_loses_its_base, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     used_save_is_restored_on_written_overlay, [Namespaces, Qemu], Fixed;
@@ -167,6 +169,14 @@ scripts! {
     revert_to_early_snapshot_resets_disk, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     saved_desktops_early_revert_resets_disk, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    replug_after_revert_resets_own_disk, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    reinserted_cd_makes_revert_end_vm, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    former_save_blocks_rollout, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    delete_takes_what_saved_vm_reads, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     crowd_of_migrations_holds_writes, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]

@@ -491,3 +491,45 @@ fn a_disk_that_a_saved_vm_reads_is_kept_until_that_has_run_again() {
     wait_for_steps(&libvirt);
     cluster.ok(&format!("disk reset {}", DISKS[1]));
 }
+
+#[test]
+fn an_unplugged_disk_stays_its_vms_own_through_a_revert_but_not_a_boot_that_looks_like_one() {
+    let cluster = cluster_of_clones();
+    cluster.ok("disk create system --size 1MiB");
+    for (host, (job, byte)) in [("snapshot", 1), ("start", 100)].into_iter().enumerate() {
+        let mut libvirt = Libvirt::new(&cluster, host, &["system"]);
+        let remaining = libvirt.devices.clone();
+        libvirt.add_disk(DISKS[0], &["--target", "vdb"]);
+        let snapshot = libvirt.start();
+        libvirt.assert_writes(1);
+        libvirt.devices = remaining;
+        libvirt.put(&format!("var/lib/libvirt/qemu/snapshot/{VM}/before.xml"), &snapshot);
+        libvirt.release("from-snapshot");
+        wait_for_steps(&libvirt);
+        libvirt.put(&format!("run/libvirt/qemu/{VM}.xml"), &format!("<job type='none' async='{job}'/>"));
+        libvirt.launch(None, &snapshot).unwrap();
+        libvirt.blockpool(&["plug", "--target", "vdb", "--as", "vm", "--", VM, DISKS[0]]).succeeds();
+        assert_eq!(bytes_of_disks(&cluster)[0], byte);
+        libvirt.release("shutdown");
+        wait_for_steps(&libvirt);
+    }
+}
+
+#[test]
+fn a_disk_is_not_deleted_while_a_saved_vm_reads_it_and_is_free_once_that_is_saved_without_it() {
+    let cluster = cluster();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let (own, cd) = (libvirt.devices.clone(), libvirt.blockpool(&["xml", DISKS[1], "--as", "vm"]).succeeds());
+    libvirt.devices += &cd.replace("@vm", "").replace("</disk>", "<readonly/></disk>");
+    libvirt.start();
+    let saved = libvirt.save();
+    wait_for_steps(&libvirt);
+    let delete = format!("disk delete {}", DISKS[1]);
+    assert!(cluster.fails(&delete).contains("a saved VM reads"));
+    libvirt.launch(Some("restore"), &saved).unwrap();
+    libvirt.devices = own;
+    let saved = libvirt.save();
+    wait_for_steps(&libvirt);
+    cluster.ok(&delete);
+    libvirt.launch(Some("restore"), &saved).unwrap();
+}

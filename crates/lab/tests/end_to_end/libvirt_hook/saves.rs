@@ -678,3 +678,25 @@ fn a_used_save_stays_refused_if_its_guest_has_got_another_disk() {
         assert_refused(elsewhere.launch(Some("restore"), &saved), CHANGED);
     }
 }
+
+#[test]
+fn a_cd_that_is_inserted_again_between_two_looks_gets_its_present_version() {
+    let cluster = cluster();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.start();
+    let (own, cd) = (libvirt.devices.clone(), libvirt.blockpool(&["xml", DISKS[1], "--as", "vm"]).succeeds());
+    let cd = cd.replace("@vm", "").replace("</disk>", "<readonly/></disk>");
+    let version = |metadata: String| metadata.split("version=").nth(1).map(str::to_owned);
+    for index in [1, 2] {
+        let before = version(libvirt.metadata_now());
+        cluster.write(2, DISKS[1], 0, &[index; 512]);
+        libvirt.devices = own.clone() + &cd.replace("<source ", &format!("<source index='{index}' "));
+        libvirt.put("devices", &libvirt.devices);
+        libvirt.tell("device-added", "cd");
+        wait_until("the stamp has the new version", || version(libvirt.metadata_now()) != before);
+    }
+    let snapshot = libvirt.metadata();
+    libvirt.put(&format!("var/lib/libvirt/qemu/snapshot/{VM}/before.xml"), &snapshot);
+    libvirt.release("from-snapshot");
+    libvirt.launch(None, &snapshot).unwrap();
+}
