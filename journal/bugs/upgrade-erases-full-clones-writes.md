@@ -8,6 +8,6 @@ That breaks P15, P167 and P170. upgrading.md says that a volume with data which 
 
 **Fix.** The check covers a full clone too, and compares its unlisted blocks with the image, 1 MiB at a time.
 
-**Cost.** An export of such a clone, or its upgrade without etcd, reads its volume and its image once more. A later trim still goes unnoticed, as for any disk of 0.2.0.
+**Cost.** An export of such a clone, or its upgrade without etcd, reads its volume and its image once more. A later trim of the guest's own data still goes unnoticed, as for any disk of 0.2.0. Zeros over the image's data [no longer do](upgrade-undoes-full-clones-zeros.md).
 
 **Test.** The script of this name, which failed before. It needs 0.2.0 and XFS, so CI doesn't play it.

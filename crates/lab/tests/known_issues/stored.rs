@@ -55,6 +55,10 @@ scripts! {
     slow_copy_outlasts_many_runs, [], Open("passes for sound");
     #[ignore = "needs an earlier release"]
     upgrade_erases_full_clones_writes, [Root, LoopDevices], Fixed;
+    #[ignore = "needs an earlier release"]
+    upgrade_undoes_full_clones_zeros, [Root, LoopDevices], Fixed;
+    #[ignore = "takes 45 s"]
+    export_outwaits_mount_that_fails_midway, [Fuse], Open("the export has not given up");
     cut_resized_qcow2_is_imported_empty, [], Fixed;
     lzma_and_old_tar_are_imported_as_raw, [], Fixed;
     check_waits_silently_for_failing_mount, [Fuse], Fixed;

@@ -89,7 +89,7 @@ impl OldDisk {
         while next < end {
             let listed = first_run(written, next).unwrap_or(end..end);
             while next < listed.start
-                && let Some(start) = storage.next_data(&self.volume, next * BLOCK).await?.map(|at| at / BLOCK)
+                && let Some(start) = self.next_to_compare(storage, next * BLOCK).await?.map(|at| at / BLOCK)
                 && start < listed.start
             {
                 next = listed.start.min(start + BLOCKS_PER_READ);
@@ -103,14 +103,22 @@ impl OldDisk {
         Ok(false)
     }
 
+    /// A hole in a full clone's volume shows a write if its image has data there.
+    async fn next_to_compare(&self, storage: &Storage, offset: u64) -> Result<Option<u64>> {
+        let own = storage.next_data(&self.volume, offset).await?;
+        let Some(image) = self.image.as_ref().filter(|_| !self.is_linked) else { return Ok(own) };
+        Ok(own.into_iter().chain(storage.next_data(&image.volume, offset).await.ok().flatten()).min())
+    }
+
     /// A full clone has its image there. That version also filled small gaps between a linked clone's writes from it.
     async fn may_be_unwritten(&self, storage: &Storage, run: BlockRange, blocks: &[Block]) -> bool {
-        if blocks.iter().all(Block::is_zero) {
+        let is_blank = |block: &Block| block.is_zero() && (self.is_linked || self.image.is_none());
+        if blocks.iter().all(is_blank) {
             return true;
         }
         let Some(image) = &self.image else { return false };
         let Ok(images) = storage.blocks(&image.volume, run).await else { return true };
-        blocks.iter().zip(images).all(|(block, images)| block.is_zero() || block.fingerprint() == images.fingerprint())
+        blocks.iter().zip(images).all(|(block, images)| is_blank(block) || block.fingerprint() == images.fingerprint())
     }
 }
 
