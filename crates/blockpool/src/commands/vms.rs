@@ -28,7 +28,7 @@ pub struct Parting {
     /// The guest was restored, and may have written to other disks than it had then.
     #[serde(default)]
     pub closes_resumption: bool,
-    /// The VM is saved with no read-only disk, so any versions that etcd has are an earlier save's.
+    /// The disk may count as saved, but no saved memory needs the read-only disks whose versions etcd has.
     #[serde(default)]
     pub drops_versions: bool,
 }

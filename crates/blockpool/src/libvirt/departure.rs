@@ -33,7 +33,8 @@ pub async fn release(site: &Site, domain: &Domain, files: &Files, reason: &str) 
     let is_save = reason == "saved" || reason == "-" && (unique.is_some() || !domain.stamp.tokens.is_empty());
     let may_have_copy =
         domain.stamp.serial.is_some_and(|serial| site.ledger.may_have_copy(&domain.uuid, serial).unwrap_or(true));
-    let shared = if is_save { version_of_shared(site, domain).await } else { 0 };
+    let keeps_memory = is_save || matches!(reason, "from-snapshot" | "from snapshot");
+    let shared = if keeps_memory { version_of_shared(site, domain).await } else { 0 };
     let name_of_save = |Held { disk, token }: &Held| {
         let stamp = unique.as_ref().unwrap_or(&domain.stamp);
         let SaveNames { certain, unconfirmed } = stamp.save_names(&domain.uuid, disk);
@@ -57,8 +58,8 @@ pub async fn release(site: &Site, domain: &Domain, files: &Files, reason: &str) 
         Stage::Resumed => reason == "failed" && domain.announcement.is_some(),
     };
     let closes_resumption = site.has_outgrown_restore(domain).unwrap_or(true);
-    let drops_versions = is_save && site.shared_by(domain).is_empty();
     let was_saving = new_save.is_some() || site.ledger.was_saving(&domain.uuid);
+    let drops_versions = keeps_memory && site.shared_by(domain).is_empty() || reason == "-" && !was_saving;
     let step = |held: &Held| match step_for(site, domain, held, reason, name_of_save(held)) {
         Step::Part(mut parting) => {
             if parting.may_be_saved && was_saving {

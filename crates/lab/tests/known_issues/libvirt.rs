@@ -170,6 +170,12 @@ scripts! {
     #[ignore = "needs real libvirt"]
     saved_desktops_early_revert_resets_disk, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
+    save_without_etcd_leaves_clone_to_rollout, [Namespaces, Qemu], Open("which was saved without etcd");
+    #[ignore = "needs real libvirt"]
+    stopped_desktop_blocks_rollout, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
+    rollout_resets_what_halted_vm_reads, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
     replug_after_revert_resets_own_disk, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     reinserted_cd_makes_revert_end_vm, [Namespaces, Qemu], Fixed;

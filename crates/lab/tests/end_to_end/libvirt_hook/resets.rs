@@ -533,3 +533,39 @@ fn a_disk_is_not_deleted_while_a_saved_vm_reads_it_and_is_free_once_that_is_save
     cluster.ok(&delete);
     libvirt.launch(Some("restore"), &saved).unwrap();
 }
+
+#[test]
+fn a_disk_that_a_halted_vm_reads_is_kept_until_that_has_run_again() {
+    let cluster = cluster_of_clones();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[1..]);
+    libvirt.devices = libvirt.devices.replace("@vm", "").replace("</disk>", "<readonly/></disk>");
+    libvirt.add_disk(DISKS[0], &[]);
+    libvirt.start();
+    libvirt.release("from-snapshot");
+    wait_for_steps(&libvirt);
+    let reset = format!("disk reset {}", DISKS[1]);
+    assert!(cluster.fails(&reset).contains("a saved VM reads"));
+    libvirt.start();
+    libvirt.release("shutdown");
+    wait_for_steps(&libvirt);
+    cluster.ok(&reset);
+}
+
+#[test]
+fn a_desktop_whose_end_has_no_reason_keeps_what_it_reads_only_if_it_was_being_saved() {
+    let cluster = cluster_of_clones();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[1..]);
+    libvirt.devices = libvirt.devices.replace("@vm", "").replace("</disk>", "<readonly/></disk>");
+    libvirt.add_disk(DISKS[0], &[]);
+    let run_and_end = |job| {
+        libvirt.start();
+        libvirt.put(&format!("run/libvirt/qemu/{VM}.xml"), &format!("<job type='none' async='{job}'/>"));
+        libvirt.release("-");
+        wait_for_steps(&libvirt);
+    };
+    let reset = format!("disk reset {}", DISKS[1]);
+    run_and_end("save");
+    assert!(cluster.fails(&reset).contains("a saved VM reads"));
+    run_and_end("none");
+    cluster.ok(&reset);
+}
