@@ -163,3 +163,32 @@ A model that wrote none of the easing changed these, and ran each. The rows abov
 | `every_planted_bug_is_found` | The simulator must find `OldAnswerCounts` again. It does in 3 of 119 trials, and has about 1,000. The unit test stays |
 | The check's `proxmox` | No sleep. A QEMU's socket is closed before its `deactivate`, as with a real one |
 | export-steps-back-from-rescue | export-steps-back-from-crashed-peer has the finder's crash, and compares three exports. It fails on f518cb3a and 3bd29fad |
+
+## After ad30b6f5
+
+Up to 1dc36ac0. **The verdicts are model-labelled,** by a model that wrote none of the changes and ran nothing. No test was removed. New scripts were not compared with their finders' originals.
+
+| Verdict | Test | Change |
+|---|---|---|
+| Weaker | `a_drain_ends_although_no_owner_stays_for_a_whole_round` | The preview's load is back, which is harder than at ad30b6f5. But it needs 172 stays, and passes only since the preview's limit of 99 became 399. That limit left under a second of slack. No run shows that the new one fails without the fix |
+| Weaker | The check's `host_stays_off` | A holder that stayed off was forgotten, and its disks had to be served with no fence. That `forget` is refused now. One scene has an earlier owner with no fence, and another a holder that is fenced first. Neither asserts the refusal |
+| Weaker | neighbour-lets-tcp-reader-mix | The finder's delay of 90 s is back, but the read gets 150 s and not 60. The check for a mix stays |
+| Changed on purpose | The simulator's `ending.rs` | It reopens a disk later too, and repeats a last upkeep once. At first both excuses were too wide. After this review they take a dead host's late rename, and a fenced session. The limits and the checks of data stay |
+| Changed on purpose | `outrun_stamp` and its tests, `a_copy_of_the_memory_is_noticed_…` | A bare pause no longer counts as a copy of the memory, so they also send the job's event. The assertions stay |
+| Changed on purpose | `BlockpoolWritersThrottled` in alerts.test.yml | It takes two samples of 0 to reset the alert. A new case demands that one doesn't |
+| Changed on purpose | docs/scoreboard.md | The baseline is new, after a fix. In `login` the drain went from 4.59 to 7.28 s and the longest stall from 3.88 to 5.15 s. The busiest driver of `rush` went from 17.7 to 19.9%. [Chance may not explain it all](bugs/read-across-new-write-needs-array.md) |
+| As strict | The simulator's `checks.rs` | A layered disk that stays open is no longer taken for reopened. Its base is not judged, but it may lose no write |
+| As strict | lost-path-keeps-writes-unlogged | A spare copy's header also ends the wait before the power cut. The write must still be read after the reopen. As before, it allows 25 s and more, where P35 says 10. Tests in `lost_path.rs` have the 10 s |
+| As strict | `a_copy_does_not_get_a_deleted_disk_served` | The reader surely asks. Its disk's delete is forced, and a second disk has the plain one |
+| As strict | bad-sector-costs-other-blocks, the check's `proxmox`, the stand-in virsh | A mode for plain disks, a wait for the socket instead of a sleep, and more commands |
+| As strict | `cells.rs`, `records.rs`, `hosts/guests.rs`, the daemon's `testing.rs`, the simulator's sites and guests | New fields, all `None` |
+| Stricter, with a new wait | new-reader-gets-errors-after-reset | All three readers must connect without etcd, at the first try. But it first waits for the disk to close. The scene that this avoids is now listed, as reader-is-refused-amid-change-without-etcd |
+| Stricter, with a new wait | `a_flushed_disk_whose_creates_…`, `a_drained_disk_whose_creates_…` | Every disk is reopened. They first wait for the owner's own record, without which reopen-is-silent-without-own-record is open |
+| Stricter | former-owners-reader-hangs-after-etcd-outage | It is as it was before it was eased |
+| Stricter | abandoned-pair-serves-reopened-disk, restored-array-lacks-session-to-fence, restore-in-place-stops-at-replaced-volume | The advice or the steps must work. The second no longer accepts a fence as the way out |
+| Stricter | `a_copy_with_no_record_…`, `a_host_without_the_array_…`, `either_of_the_last_two_hosts_…`, `every_planted_bug_is_found`, the check's P1 | More assertions, or fewer excuses |
+| Stricter | The two other tests of `drain_while_moving` | 59 stays, and not 99 |
+| Stricter | The lists in `known_issues/*.rs` | 14 rows went from open to fixed, and nine of them were and are ignored in CI. second-drive-lets-reader-mix had got another row's `#[ignore]` by a slip, which was mended after this review |
+
+**Promises, against f518cb3a.** No text is weaker. P7, P64, P75 and the paragraph on clocks are stronger. P49's exception has become a narrower limit.
+**P42 is weaker in effect.** If the host that stays off held a disk's log, the reopen itself now waits for a fence, where the preview also took a `forget`. The changelog says so, but P42 doesn't.
