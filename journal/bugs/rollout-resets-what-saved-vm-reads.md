@@ -10,4 +10,4 @@ A mark on the read-only disk was rejected, since nothing could tell when the las
 
 **Test.** The script of this name, and `a_disk_that_a_saved_vm_reads_is_kept_until_that_has_run_again`.
 
-**Cost.** Each such command lists those notes once. [A save that was made while etcd was down](save-without-etcd-leaves-clone-to-rollout.md) has no note, and nor has one from before a recovery of etcd.
+**Cost.** Each such command lists those notes once. A save that was made while etcd was down [gets its note later](save-without-etcd-leaves-clone-to-rollout.md). One from before a recovery of etcd has none.

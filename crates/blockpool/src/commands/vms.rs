@@ -160,6 +160,15 @@ impl Operator {
         Ok(sum(versions))
     }
 
+    /// For a save that couldn't reach etcd. It does nothing if another has had the disk since.
+    pub(crate) async fn note_late_versions(&self, disk: &str, token: Token, versions: &Versions) -> Result<()> {
+        if self.attachments_of(disk).await?.last_writer == Some(token) {
+            // A full etcd must not hold up the detach.
+            _ = self.etcd.note_versions_at_save(self.disk(disk).await?.id, versions).await;
+        }
+        Ok(())
+    }
+
     /// What that was at the save of this disk, if none of these names has changed since: either they are all that the VM
     /// had, or it is restored without the others.
     pub(crate) async fn versions_for_restore(&self, disk: &str, names: &BTreeSet<&str>) -> Result<[u64; 4]> {

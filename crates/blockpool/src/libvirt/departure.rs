@@ -97,7 +97,11 @@ async fn version_of_shared(site: &Site, domain: &Domain) -> u64 {
     };
     let version = timeout(ASK_ETCD_FOR, find_out).await;
     version.ok().and_then(Result::ok).unwrap_or_else(|| {
-        let known = site.ledger.shared_at_arrival(&domain.uuid).unwrap_or_default();
+        let mut known = site.ledger.shared_at_arrival(&domain.uuid).unwrap_or_default();
+        known.retain(|name, _| shared.contains(&**name));
+        for held in site.ledger.held(&domain.uuid).unwrap_or_default() {
+            _ = site.ledger.owe_reads(held.token, &known);
+        }
         shared.iter().fold(0, |sum, name| sum ^ known.get(*name).copied().unwrap_or_else(rand::random))
             & GUESSED_VERSION
     })

@@ -93,6 +93,11 @@ async fn attempt(site: &Site, owed: &[(Step, Held)], limit: Duration) -> Result<
     let all = async {
         let operator = site.operator().await?;
         let one = async |(step, held): &(Step, Held)| {
+            if let Some(versions) = site.ledger.owed_reads(held.token)
+                && operator.has_disk(&held.disk).await?
+            {
+                operator.note_late_versions(&held.disk, held.token, &versions).await?;
+            }
             take(&operator, *step, held).await?;
             site.ledger.settle(*step, held.token)
         };

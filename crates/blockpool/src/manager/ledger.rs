@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `running/VM/TOKEN` | The name of that attachment's disk |
 //! | `owed/TOKEN` | That, and the step that is owed once the VM has ended, until it has succeeded |
+//! | `reads/TOKEN` | The versions of the saved VM's read-only disks, if etcd is to get them with that step |
 //! | `detach/TOKEN`, `retire/TOKEN`, `handover/TOKEN`, `leave/TOKEN` | The disk's name, for a step that a release before 0.3.0 owes |
 //!
 //! A step that has failed once must outlive a reboot. If the ledger is under /run, it has a second `owed` at the same
@@ -14,6 +15,7 @@
 use crate::commands::Parting;
 use anyhow::{Context, Result};
 use blockpool_block::Token;
+use blockpool_cluster::etcd::Versions;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -101,8 +103,21 @@ impl Ledger {
         Ok(owed.into_values().collect())
     }
 
+    pub fn owe_reads(&self, token: Token, versions: &Versions) -> Result<()> {
+        put(&self.path("reads", token), versions)
+    }
+
+    pub fn owed_reads(&self, token: Token) -> Option<Versions> {
+        get(&self.path("reads", token)).ok()?
+    }
+
     pub fn settle(&self, step: Step, token: Token) -> Result<()> {
-        let paths = [self.lasting.join(token.to_string()), self.path("owed", token), self.path(step.word(), token)];
+        let paths = [
+            self.lasting.join(token.to_string()),
+            self.path("owed", token),
+            self.path(step.word(), token),
+            self.path("reads", token),
+        ];
         // A read-only file system refuses to remove even what isn't there.
         paths.iter().filter(|path| path.exists()).try_for_each(|path| remove(path))
     }

@@ -170,7 +170,7 @@ scripts! {
     #[ignore = "needs real libvirt"]
     saved_desktops_early_revert_resets_disk, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
-    save_without_etcd_leaves_clone_to_rollout, [Namespaces, Qemu], Open("which was saved without etcd");
+    save_without_etcd_leaves_clone_to_rollout, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     stopped_desktop_blocks_rollout, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]

@@ -569,3 +569,18 @@ fn a_desktop_whose_end_has_no_reason_keeps_what_it_reads_only_if_it_was_being_sa
     run_and_end("none");
     cluster.ok(&reset);
 }
+
+#[test]
+fn a_disk_that_a_saved_vm_reads_is_kept_although_etcd_was_down_at_the_save() {
+    let cluster = cluster_of_clones();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[1..]);
+    libvirt.devices = libvirt.devices.replace("@vm", "").replace("</disk>", "<readonly/></disk>");
+    libvirt.add_disk(DISKS[0], &[]);
+    let saved = libvirt.start();
+    cluster.kill(Node::Etcd(0)).unwrap();
+    libvirt.release("saved");
+    cluster.restart(Node::Etcd(0)).unwrap();
+    wait_for_steps(&libvirt);
+    assert!(cluster.fails(&format!("disk reset {}", DISKS[1])).contains("a saved VM reads"));
+    libvirt.launch(Some("restore"), &saved).unwrap();
+}
