@@ -125,6 +125,10 @@ impl Others for Asker {
     }
 
     fn may_lack_a_host(&self) -> bool {
+        // A start leaves a visit, which absent hosts will follow.
+        if self.roster.get().is_none() {
+            return false;
+        }
         let (etcd, (sender, answer)) = (self.etcd.clone(), std::sync::mpsc::channel());
         self.runtime.spawn(async move {
             let both = async { tokio::try_join!(etcd.hosts(), etcd.members()) };

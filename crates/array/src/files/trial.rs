@@ -114,7 +114,7 @@ impl Trials {
         _ = directory.remove(&visit_file(trial));
         let sighting = sighting.map(|sighting| match sighting {
             Sighting::Confirmed | Sighting::Denied => sighting,
-            _ => weigh(sighting, directory, &**others),
+            _ => weigh(sighting, directory, self.is_copy(directory), &**others),
         });
         match sighting {
             Ok(answer @ (Sighting::Confirmed | Sighting::Agreed | Sighting::Denied)) => self.settle(directory, answer),
@@ -127,9 +127,10 @@ impl Trials {
 }
 
 /// For a trial that nobody has confirmed or denied.
-fn weigh(sighting: Sighting, directory: &Directory, others: &dyn Others) -> Sighting {
+fn weigh(sighting: Sighting, directory: &Directory, was_denied: bool, others: &dyn Others) -> Sighting {
     let has_new_visit = has_new_visit(directory, &others.visits()).unwrap_or(false);
-    let is_open = sighting == Sighting::Silence || may_be_other_folder(directory) && others.may_lack_a_host();
+    let is_doubted = was_denied || may_be_other_folder(directory);
+    let is_open = sighting == Sighting::Silence || is_doubted && others.may_lack_a_host();
     match (is_open, has_new_visit) {
         (false, _) => sighting,
         (true, false) => Sighting::Silence,

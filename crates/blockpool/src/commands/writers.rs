@@ -15,14 +15,21 @@ pub(super) fn ensure_no_writer(start: impl AsFd, path: &Path, shown: &str) -> Re
     let Some(file) = identity(start, path) else { return Ok(()) };
     let own = fs::read_link("/proc/self").ok().map(|pid| Path::new("/proc").join(pid));
     let callers = Vec::from_iter(std::iter::successors(own, |process| parent_of(process)));
+    let writing_descriptors = |process: &Path| {
+        // The link's own mode says how the file was opened.
+        let is_for_writing = |link: &Path| link.symlink_metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR != 0);
+        let links =
+            entries(&process.join("fd")).filter(move |it| is_for_writing(it) && identity(CWD, it) == Some(file));
+        links.filter_map(|link| Some(link.file_name()?.to_owned()))
+    };
+    // A shell passes its descriptors on to all that it starts, under the same numbers.
+    let inherited = Vec::from_iter(callers.iter().skip(1).flat_map(|caller| writing_descriptors(caller)));
     let own_program = fs::read_link("/proc/self/exe").ok();
     for process in entries(Path::new("/proc")).filter(|it| !callers.contains(it) && !it.is_symlink()) {
         let Ok(program) = fs::read_link(process.join("exe")) else { continue };
         let (name, pid) = (program.file_name().unwrap_or_default(), process.file_name().unwrap_or_default());
         let is_ours = name.as_encoded_bytes().starts_with(b"blockpool") || Some(&program) == own_program.as_ref();
-        // The link's own mode says how the file was opened.
-        let is_for_writing = |link: &Path| link.symlink_metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR != 0);
-        if !is_ours && entries(&process.join("fd")).any(|it| is_for_writing(&it) && identity(CWD, &it) == Some(file)) {
+        if !is_ours && writing_descriptors(&process).any(|number| !inherited.contains(&number)) {
             let (name, pid) = (name.display(), pid.display());
             bail!("{name} (process {pid}) has {shown} open for writing; wait until it has ended");
         }

@@ -11,6 +11,7 @@ scripts! {
     #[ignore = "depends on a race or on the machine's speed"]
     slowly_arriving_file_is_adopted, [], Fixed;
     stalled_download_is_taken_for_whole, [], Fixed;
+    own_pipeline_blocks_import, [], Fixed;
     second_drive_lets_reader_mix, [Qemu], Fixed;
     later_drive_lets_reader_mix, [Qemu], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
