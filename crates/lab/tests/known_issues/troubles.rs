@@ -12,6 +12,9 @@ scripts! {
     slowly_arriving_file_is_adopted, [], Fixed;
     stalled_download_is_taken_for_whole, [], Fixed;
     own_pipeline_blocks_import, [], Fixed;
+    packed_files_still_pass_for_raw, [], Fixed;
+    #[ignore = "depends on a race or on the machine's speed"]
+    recover_calls_half_import_an_image, [Fuse], Fixed;
     second_drive_lets_reader_mix, [Qemu], Fixed;
     later_drive_lets_reader_mix, [Qemu], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]

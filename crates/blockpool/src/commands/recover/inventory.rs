@@ -6,7 +6,8 @@ use anyhow::{Result, bail, ensure};
 use blockpool_array::manifests::{self, Manifest, ManifestName, Newest, Unreadable};
 use blockpool_array::{Array, Error, identity_link, path_of_folder};
 use blockpool_block::{
-    BLOCK_BYTES, Block, DiskId, DiskRecord, Fingerprint, Folder, FolderOp, FolderReply, Image, Map, Volume, VolumeName,
+    BLOCK_BYTES, Block, DiskId, DiskRecord, Fingerprint, Folder, FolderOp, FolderReply, Image, Map, Volume, VolumeId,
+    VolumeName,
 };
 use blockpool_pool::index::{self, Layout, Node};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -197,7 +198,7 @@ impl Inventory {
         let known = BTreeSet::from_iter(described.map(|name| name.volume).chain(cloned));
         for identity in array.list_identities().await?.into_iter().filter(|identity| !known.contains(identity)) {
             let (index, _) = index::volume_of(identity);
-            if files.contains(&index) {
+            if files.contains(&index) && !is_unfilled(array, identity).await? {
                 let link = identity_link(Path::new(""), identity);
                 self.problems.push(format!("no manifest names the image at {}; its file is kept", link.display()));
             }
@@ -216,6 +217,16 @@ impl Inventory {
             });
         }
     }
+}
+
+/// An import makes its index before it has filled its volume.
+async fn is_unfilled(array: &Array, identity: VolumeId) -> Result<bool> {
+    for name in array.list().await? {
+        if array.unfilled_identity(&name).await.is_ok_and(|found| found == Some(identity)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 impl Entry {
