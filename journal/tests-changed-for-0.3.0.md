@@ -166,7 +166,7 @@ A model that wrote none of the easing changed these, and ran each. The rows abov
 
 ## After ad30b6f5
 
-Up to 1dc36ac0. **The verdicts are model-labelled,** by a model that wrote none of the changes and ran nothing. No test was removed. New scripts were not compared with their finders' originals.
+Up to f3a3b64b. **The verdicts are model-labelled,** by a model that wrote none of the changes and ran nothing. No test was removed. New scripts were not compared with their finders' originals.
 
 | Verdict | Test | Change |
 |---|---|---|
