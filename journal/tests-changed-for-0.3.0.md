@@ -191,4 +191,4 @@ Up to f3a3b64b. **The verdicts are model-labelled,** by a model that wrote none 
 | Stricter | The lists in `known_issues/*.rs` | 14 rows went from open to fixed, and nine of them were and are ignored in CI. second-drive-lets-reader-mix had got another row's `#[ignore]` by a slip, which was mended after this review |
 
 **Promises, against f518cb3a.** No text is weaker. P7, P64, P75 and the paragraph on clocks are stronger. P49's exception has become a narrower limit.
-**P42 is weaker in effect.** If the host that stays off held a disk's log, the reopen itself now waits for a fence, where the preview also took a `forget`. The changelog says so, but P42 doesn't.
+**P42 is weaker in effect.** If the host that stays off held a disk's log, the reopen itself now waits for a fence, where the preview also took a `forget`. The changelog and the caveat of P42 say so.
