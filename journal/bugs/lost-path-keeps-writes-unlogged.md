@@ -19,7 +19,9 @@ A peer has numbers for 4,096 copies in an epoch, which last at least eight hours
 
 **Tests.** The script of this name, and three in `crates/disk/tests/hosts/lost_path.rs`: a guest that writes on, one that does so for nine hours, and a read-only mount. All failed before.
 
-**Cost.** A new message. The copies free no buffers, and take room on the array until the disk's next epoch. They leave the cleaner's reserve alone.
+**Cost.** A new message. The copies free no buffers, and take room on the array until the owner has logged their writes ([spare-copies-fill-array](spare-copies-fill-array.md)). They leave the cleaner's reserve alone.
 
 **Wrong guesses.** The first try copied only once, since a write that reaches a peer woke none of that disk's tasks.
 It also had a flag in every heartbeat. That one byte shifted all runs in virtual time, and `hosts_that_each_get_few_ops_share_the_array_while_backlogs_fill` got a fairness of 0.899, where it needs 0.9. A message that only such an owner sends leaves healthy hosts' traffic as it was.
+
+**What is left** is [path-lost-in-checkpoint-voids-spares](path-lost-in-checkpoint-voids-spares.md).

@@ -4,7 +4,7 @@ use crate::error::{Error, Result};
 use crate::file::{FileId, Kind};
 use crate::files::{Files, Sample, Write, padding, side_by_side};
 use crate::io::Io;
-use crate::position::{Epoch, FIRST_RESCUE_NUMBER, FIRST_SPARE_NUMBER, Position};
+use crate::position::{Epoch, FIRST_RESCUE_NUMBER, FIRST_SPARE_NUMBER};
 use crate::settings::Settings;
 use blockpool_block::{BLOCK_BYTES, Payload};
 use std::ops::Range;
@@ -20,8 +20,10 @@ pub(crate) const RESCUE_NUMBERS: u32 = 1 << 20;
 const SPARES: u32 = 1 << 12;
 const SPARE_NUMBERS: u32 = 1 << 12;
 
-pub(crate) fn holder_of_spare(spare: Position) -> u32 {
-    (spare.segment - FIRST_SPARE_NUMBER) / (SPARES * SPARE_NUMBERS)
+/// The holder and the serial number of the spare copy that has a file of this number.
+pub(crate) fn spare_of(number: u32) -> Option<(u32, u32)> {
+    let index = number.checked_sub(FIRST_SPARE_NUMBER)? / SPARE_NUMBERS;
+    Some((index / SPARES, index % SPARES))
 }
 
 /// Gives out an epoch's file numbers, each once. Clones share them.

@@ -56,6 +56,9 @@ pub(crate) fn handle_mark(disk: &Disk, from: Incarnation, log: LogId, position: 
     if let Some(mirror) = disk.state().mirrors.get_mut(&log.epoch).filter(|mirror| mirror.owner == from) {
         mirror.raise_mark(position, through);
         review_spares(disk, from);
+        if mirror.needless.is_some() {
+            disk.notify();
+        }
         send_held(disk, from, log, 0, mirror.holding());
     }
 }

@@ -14,6 +14,31 @@ use blockpool_block::{BLOCK_BYTES, Time};
 use blockpool_store::{Epoch, Error, Position, Spare};
 
 pub(crate) async fn run(disk: &Disk) {
+    race(write_due(disk), delete_needless(disk)).await;
+}
+
+/// No owner deletes them within their epoch, and a guest that keeps overwriting a few blocks would fill the array.
+async fn delete_needless(disk: &Disk) {
+    let mut backoff = Backoff::default();
+    loop {
+        let needless = disk.until(|state| state.mirrors.values().find_map(|mirror| mirror.needless.clone())).await;
+        let deleted = async {
+            // A reopen may have passed this host over, and made one of them its base.
+            if read_head(disk).await.ok()?.epoch == needless.epoch {
+                needless.delete(&Array::of(disk), disk.id()).await.ok()?;
+            }
+            Some(())
+        };
+        if Box::pin(deleted).await.is_none() {
+            backoff.wait(&disk.io).await;
+        } else if let Some(mirror) = disk.state().mirrors.get_mut(&needless.epoch) {
+            mirror.needless.take_if(|now| *now == needless);
+            backoff = Backoff::default();
+        }
+    }
+}
+
+async fn write_due(disk: &Disk) {
     let mut backoff = Backoff::default();
     loop {
         disk.when_due(|state| spares_due(disk, state).min()).await;
@@ -50,6 +75,7 @@ async fn write(disk: &Disk, epoch: Epoch) -> Result<(), Error> {
         };
         if let Some(mirror) = disk.state().mirrors.get_mut(&epoch).filter(|mirror| mirror.mark() == mark) {
             mirror.end_spare(&spare, position, begun_at);
+            disk.notify();
         }
         Ok(())
     };

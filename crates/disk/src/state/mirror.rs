@@ -5,7 +5,7 @@ use super::shared::Shared;
 use crate::interface::message::{Holding, LogId, Writes};
 use crate::runtime::io::Task;
 use blockpool_block::{Incarnation, Time};
-use blockpool_store::{Position, Spare};
+use blockpool_store::{NeedlessSpares, Position, Spare};
 use std::time::Duration;
 
 /// A sealed holder leaves a taker this long to show progress, before it takes over itself (D7).
@@ -27,10 +27,15 @@ pub(crate) struct Mirror {
     spares: u32,
     /// The first rests on the mark, and each other on the one before it, which is over twice as large.
     spared: Vec<Spared>,
+    /// The last piece of the newest copy that it has begun, until the mark has that.
+    begun_through: Option<u64>,
+    /// They have yet to be deleted.
+    pub needless: Option<NeedlessSpares>,
 }
 
 /// A spare copy that is on the array.
 struct Spared {
+    serial: u32,
     position: Position,
     through: u64,
     entries: usize,
@@ -40,7 +45,8 @@ struct Spared {
 impl Mirror {
     pub fn open(shared: &Shared, id: LogId, owner: Incarnation, (mark, rank): (Position, u8)) -> Mirror {
         let term = shared.accounts.borrow_mut().open(&shared.io, owner, id);
-        Mirror { id, owner, rank, term, mark, through: 0, log: Log::default(), spares: 0, spared: Vec::new() }
+        let (log, spared, begun_through, needless) = Default::default();
+        Mirror { id, owner, rank, term, mark, through: 0, log, spares: 0, spared, begun_through, needless }
     }
 
     pub fn mark(&self) -> Position {
@@ -83,6 +89,9 @@ impl Mirror {
             self.mark = position;
             self.log.forget(through);
             self.spared.clear();
+            if self.begun_through.take_if(|begun| *begun <= through).is_some() {
+                self.note_needless_spares();
+            }
         }
     }
 
@@ -103,14 +112,21 @@ impl Mirror {
         }
         let rests_on = kept.last().map_or(self.mark, |last| last.position);
         let (serial, log) = (self.spares, to_store(self.through, self.log.writes_after(through(kept))));
-        self.spares = serial.saturating_add(1);
+        (self.spares, self.begun_through) = (serial.saturating_add(1), Some(self.through));
         Spare { epoch: self.id.epoch, holder: self.rank, serial, rests_on, log }
     }
 
     /// The mark must be what it was when the copy was begun.
     pub fn end_spare(&mut self, spare: &Spare, position: Position, begun_at: Time) {
         self.spared.retain(|earlier| earlier.position <= spare.rests_on);
-        self.spared.push(Spared { position, through: spare.log.sequence, entries: spare.log.entries(), begun_at });
+        let (serial, through, entries) = (spare.serial, spare.log.sequence, spare.log.entries());
+        self.spared.push(Spared { serial, position, through, entries, begun_at });
+        self.note_needless_spares();
+    }
+
+    fn note_needless_spares(&mut self) {
+        let kept = self.spared.iter().map(|it| it.serial).collect();
+        self.needless = Some(NeedlessSpares { epoch: self.id.epoch, holder: self.rank, below: self.spares, kept });
     }
 
     pub fn seal(self, shared: &Shared) -> Sealed {

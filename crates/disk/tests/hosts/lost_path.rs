@@ -4,7 +4,7 @@ use crate::faults::io_error;
 use crate::guests::{Client, write_of};
 use crate::rig::Rig;
 use blockpool_block::AttachmentChange::{Attach, Detach, HandoverFrom};
-use blockpool_block::{DiskId, Token};
+use blockpool_block::{DiskId, Folder, Token};
 use blockpool_disk::{Command, Reply, Request, Switches};
 use std::time::Duration;
 
@@ -190,4 +190,28 @@ fn a_write_that_has_no_room_gets_some_once_a_migration_waits_for_it() {
     assert!(matches!(rig.take_reply(writes[0]), Some(Reply::Written)));
     rig.change(1, disks[0], HandoverFrom(guests[0].1));
     rig.assert_written(destination, 1 << 20, 2048);
+}
+
+#[test]
+fn spare_copies_take_room_only_while_they_are_needed() {
+    let mut rig = Rig::of(2);
+    let disk = rig.create();
+    let guest = rig.attach(0, disk);
+    rig.write(guest, 0, 256);
+    rig.run(10);
+    rig.hang(|it| it.host == 0);
+    let before = rig.array.used_bytes();
+    for _ in 0..100 {
+        rig.write(guest, 0, 256);
+        rig.run(6);
+        assert!(rig.array.used_bytes() < before + (3 << 20), "1 MiB of writes has too many copies");
+    }
+    rig.run(4);
+    assert!(rig.outlives_power_cut_and_reopen(disk, 256));
+    let spares =
+        |rig: &Rig| rig.array.files(Folder::Disk(disk)).iter().filter(|name| name.get(25..28) == Some("-f9")).count();
+    assert_ne!(spares(&rig), 0);
+    rig.mend_array();
+    rig.run(10);
+    assert_eq!(spares(&rig), 0);
 }

@@ -7,6 +7,10 @@ scripts! {
     damaged_folder_fills_with_copies, [], Fixed;
     mended_array_is_still_blamed, [Fuse], Fixed;
     returned_etcd_is_still_blamed, [], Fixed;
+    #[ignore = "takes over a minute, and crates/disk has it in virtual time"]
+    spare_copies_fill_array, [Root, Fuse], Fixed;
+    #[ignore = "depends on a race or on the machine's speed"]
+    path_lost_in_checkpoint_voids_spares, [Fuse], Open("the reopen has passed over its spare copy");
     lost_path_keeps_writes_unlogged, [Root, Fuse], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
     slowly_arriving_file_is_adopted, [], Fixed;
