@@ -24,4 +24,4 @@ A peer has numbers for 4,096 copies in an epoch, which last at least eight hours
 **Wrong guesses.** The first try copied only once, since a write that reaches a peer woke none of that disk's tasks.
 It also had a flag in every heartbeat. That one byte shifted all runs in virtual time, and `hosts_that_each_get_few_ops_share_the_array_while_backlogs_fill` got a fairness of 0.899, where it needs 0.9. A message that only such an owner sends leaves healthy hosts' traffic as it was.
 
-**What is left** is [path-lost-in-checkpoint-voids-spares](path-lost-in-checkpoint-voids-spares.md).
+**What is left** is [path-lost-in-checkpoint-voids-spares](path-lost-in-checkpoint-voids-spares.md), [errand-sticks-on-second-hung-mount](errand-sticks-on-second-hung-mount.md) and [hung-writes-get-no-spare-copies](hung-writes-get-no-spare-copies.md).

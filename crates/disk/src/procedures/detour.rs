@@ -11,8 +11,8 @@ use crate::runtime::signal::race;
 use crate::state::disk::Disk;
 use crate::state::shared::{Path, Shared};
 use blockpool_block::{
-    ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, BlockRange, Folder, FolderError, FolderOp, FolderResult, Time,
-    Volume,
+    ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, BlockRange, Folder, FolderError, FolderOp, FolderResult,
+    Incarnation, Time, Volume,
 };
 use blockpool_store::Epoch;
 use std::time::Duration;
@@ -120,6 +120,21 @@ async fn by_any_path<T>(
 
 async fn send_errand(disk: &Disk, errand: Errand) -> Option<Answer> {
     let helper = disk.peers.borrow().any_healthy(disk.io.random())?;
+    send_errand_to(disk, helper, errand).await
+}
+
+/// Whether the array answers one of these hosts now.
+pub(crate) async fn answers_any(disk: &Disk, hosts: &[Incarnation]) -> bool {
+    for host in hosts {
+        let errand = send_errand_to(disk, *host, Errand::Folder(FolderOp::ReadHead { disk: disk.id() }));
+        if let Some(Some(Answer::Folder(_))) = disk.io.within(3 * SILENCE, errand).await {
+            return true;
+        }
+    }
+    false
+}
+
+async fn send_errand_to(disk: &Disk, helper: Incarnation, errand: Errand) -> Option<Answer> {
     ask_patiently(disk, helper, Epoch { number: 0, nonce: 0 }, Question::Errand(errand)).await
 }
 

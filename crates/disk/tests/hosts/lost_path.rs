@@ -215,3 +215,23 @@ fn spare_copies_take_room_only_while_they_are_needed() {
     rig.run(10);
     assert_eq!(spares(&rig), 0);
 }
+
+#[test]
+fn a_migration_seals_no_owner_whose_peer_has_lost_its_path_too() {
+    let mut rig = Rig::with_memory(&[16 << 20; 3]);
+    let disk = rig.create();
+    let guest = rig.attach(0, disk);
+    let peer = rig.peer(disk);
+    rig.attach_incoming(3 - peer, disk);
+    rig.hang(|it| it.host == 0);
+    rig.write(guest, 0, 1);
+    rig.run(20);
+    let peer = rig.peer(disk);
+    rig.hang(move |it| it.host == 0 || it.host == peer);
+    rig.submit(guest, write_of(1 << 20, 4096));
+    for _ in 0..60 {
+        rig.run(1);
+        assert!(rig.reads_within(1, guest, 1));
+    }
+    assert!(rig.status(0, disk).throttled.is_some());
+}

@@ -11,6 +11,12 @@ scripts! {
     spare_copies_fill_array, [Root, Fuse], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
     path_lost_in_checkpoint_voids_spares, [Fuse], Open("the reopen has passed over its spare copy");
+    #[ignore = "depends on a race or on the machine's speed"]
+    errand_sticks_on_second_hung_mount, [Fuse], Open("waits for a bystander's hung mount");
+    #[ignore = "depends on a race or on the machine's speed"]
+    hung_writes_get_no_spare_copies, [Fuse], Open("could still see the folder's names");
+    #[ignore = "judges times, and crates/disk has it in virtual time"]
+    migration_seals_disk_that_peer_cant_log, [Fuse], Fixed;
     lost_path_keeps_writes_unlogged, [Root, Fuse], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
     slowly_arriving_file_is_adopted, [], Fixed;
