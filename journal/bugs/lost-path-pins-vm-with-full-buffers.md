@@ -7,8 +7,7 @@ The other hosts have the array all along. This breaks P98.
 
 **A fix that was undone.** Resigning for any write that waits for room made the script succeed. But each resignation stops reads too. Beside a heavy writer, a cached read then took up to 6.8 s, against P45.
 
-**Fix.** The owner resigns for such a write only while the head has an incoming token, which shows that a migration waits for it. A VM that stays is never sealed, and its writes wait as P45 says.
+**A second one.** Resigning for such a write only while the head has an incoming token made the script succeed too, and sealed no VM that stays. It was undone as well: each resignation leaves a rescue that an owner without the array can't clean,
+so a busy guest filled the array for the whole site ([resignations-fill-array](resignations-fill-array.md)).
 
-**Tests.** The script of this name, and `a_write_that_has_no_room_gets_some_once_a_migration_waits_for_it`. Both failed before.
-
-**Cost.** During such a migration the source's reads stop for each resignation.
+**Open.** The script of this name shows it, and so does `a_write_that_has_no_room_gets_some_once_a_migration_waits_for_it`. A peer would have to log and clean for the owner.

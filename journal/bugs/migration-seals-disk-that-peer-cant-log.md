@@ -5,7 +5,7 @@ They went on before [lost-path-pins-vm-with-full-buffers](lost-path-pins-vm-with
 
 **Cause.** `next_resignation` takes any peer that is not failing for an heir, and `resign` probes only etcd. The owner seals itself, and nobody can write the rescue.
 
-**Fix.** An owner with a writer resigns only once the array has answered one of its peers. That holds for a durable flush too. A path that is lost between that answer and the rescue still leaves the disk waiting, as any holder's loss does while the array is down.
+**Fix.** An owner with a writer resigns only once the array has answered one of its peers. Resigning for a migration has since been undone, so this now guards only a durable flush. A path that is lost between that answer and the rescue still leaves the disk waiting, as any holder's loss does while the array is down.
 
 **Tests.** The script of this name, which failed before, and `a_migration_seals_no_owner_whose_peer_has_lost_its_path_too`.
 

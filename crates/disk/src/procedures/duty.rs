@@ -109,9 +109,7 @@ pub(crate) fn next_resignation(disk: &Disk, state: &State) -> Option<Head> {
     let (owner, peers) = (state.serving()?, disk.peers.borrow());
     let head = &owner.head;
     let is_durable = owner.log.is_empty() && owner.marks.iter().all(|it| it.recorded() == it.newest().position());
-    // A seal stops reads too, so it is worth the room that it frees only if a migration waits for that write.
-    let holds_up_migration = head.attachments.incoming.is_some() && owner.throttled.is_some() && !owner.log.is_empty();
-    let guest_waits = holds_up_migration || head.switches.makes_flushes_durable() && state.waiters > 0 && !is_durable;
+    let guest_waits = head.switches.makes_flushes_durable() && state.waiters > 0 && !is_durable;
     let has_heir = disk.path.get() == Path::Lost && head.peers().iter().any(|peer| !peers.is_failing(*peer));
     let keeps_a_peer = state.troubles.look.is_some() && head.peers().iter().any(|peer| peers.is_leaving(*peer));
     let resigns = if state.has_writer() { has_heir && guest_waits } else { has_heir || keeps_a_peer };

@@ -88,10 +88,6 @@ fn admit(disk: &Disk, owner: &mut Owner, connection: &Connection) -> Result<(), 
 
 fn throttle(disk: &Disk, owner: &mut Owner, why: Throttled, was_throttled: bool) {
     owner.throttled = Some(why);
-    // That may be a reason to resign.
-    if !was_throttled && owner.head.attachments.incoming.is_some() {
-        disk.notify();
-    }
     let agenda = &mut *disk.agenda.borrow_mut();
     agenda.throttled.insert(disk.id());
     if why == Throttled::HeavyWriter {

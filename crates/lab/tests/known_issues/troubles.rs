@@ -17,6 +17,12 @@ scripts! {
     hung_writes_get_no_spare_copies, [Fuse], Open("could still see the folder's names");
     #[ignore = "judges times, and crates/disk has it in virtual time"]
     migration_seals_disk_that_peer_cant_log, [Fuse], Fixed;
+    #[ignore = "depends on a race or on the machine's speed"]
+    resignations_fill_array, [Root, Fuse], Fixed;
+    #[ignore = "depends on a race or on the machine's speed"]
+    flushes_on_lost_path_fill_array, [Root, Fuse], Open("the flushes have filled the array");
+    #[ignore = "depends on a race or on the machine's speed"]
+    read_only_mount_pins_vm_with_full_buffers, [Root, Fuse, Qemu], Open("ended only once the host could write again");
     lost_path_keeps_writes_unlogged, [Root, Fuse], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
     slowly_arriving_file_is_adopted, [], Fixed;

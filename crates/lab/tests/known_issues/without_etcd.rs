@@ -60,7 +60,7 @@ scripts! {
     #[ignore = "depends on a race or on the machine's speed"]
     short_pause_hangs_cached_read, [Fuse], Open("the read was answered only once the array was");
     write_through_after_new_mount_waits_for_etcd, [Fuse], Open("the write was answered only once etcd was");
-    lost_path_pins_vm_with_full_buffers, [Root, Fuse, Qemu], Fixed;
+    lost_path_pins_vm_with_full_buffers, [Root, Fuse, Qemu], Open("QEMU waited for a write that had no room");
     durable_flush_on_lost_path_waits_for_etcd, [Root, Fuse], Fixed;
     failed_volume_flush_waits_for_etcd, [], Fixed;
     idle_writer_death_waits_for_etcd, [], Fixed;
