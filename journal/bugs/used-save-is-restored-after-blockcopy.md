@@ -5,7 +5,7 @@ P177 says that a file is restored only once.
 
 **Cause.** `for_restore` in libvirt/admission.rs asks only whether the save's own disks have been written. Nothing closes the resumption when the VM gets another disk.
 
-**Fix.** The host notes on which disks the VM was restored. Once the VM has any other writable disk, the watcher removes the note of the restore from etcd and from the array, without which no used save is given back. The VM's end does so too, if its XML has such a disk.
+**Fix.** The host notes on which disks the VM was restored. Once the VM has any other writable disk, the watcher voids the note of the restore in etcd and removes it from the array, without which no used save is given back. The VM's end does so too, if its XML has such a disk.
 
 **Test.** The script of this name, and `a_used_save_stays_refused_if_its_guest_has_got_another_disk`.
 

@@ -3,7 +3,7 @@
 use super::{IfAttached, Operator, on_array};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::{AttachmentChange, DiskId, Standing, Token};
-use blockpool_cluster::etcd::{Named, Versions};
+use blockpool_cluster::etcd::{Named, Resumption, Versions};
 use blockpool_disk::{Command, CommandError, Head, MarkChange, Tenure, VmMarks};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -79,7 +79,11 @@ impl Operator {
     /// The guest of this token may have written to other disks, so its save is used up whatever this one shows.
     pub(crate) async fn close_resumption(&self, disk: &str, token: Token) -> Result<()> {
         let Some(Named::Disk(record)) = self.find_name(disk).await?.map(|name| name.named) else { return Ok(()) };
-        if self.etcd.resumption(record.id).await?.is_some_and(|it| it.token == token) {
+        // A bare mount point hides the array's note. So etcd's, which is read first, gets a count that no disk has.
+        // A full etcd can only delete it.
+        if let Some(noted) = self.etcd.resumption(record.id).await?.filter(|it| it.token == token)
+            && self.etcd.note_resumption(record.id, &Resumption { logged_bytes: u64::MAX, ..noted }).await.is_err()
+        {
             self.etcd.forget_resumption(record.id).await?;
         }
         let notices = on_array(self.notices.resumptions(record.id)).await?;

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 /// By the plain names of disks and images.
 pub type Versions = BTreeMap<String, u64>;
 
-/// A restore whose guest was about to run. It is removed once that guest may have written to other disks.
+/// A restore whose guest was about to run. It is made void once that guest may have written to other disks.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Resumption {
     pub token: Token,

@@ -170,6 +170,10 @@ scripts! {
     #[ignore = "needs real libvirt"]
     saved_desktops_early_revert_resets_disk, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
+    hung_mount_leaves_overlay_unnoted, [Namespaces, Qemu, Fuse], Open("the overlay was never noted");
+    #[ignore = "needs real libvirt"]
+    bare_mount_gives_used_save_back, [Namespaces, Qemu], Fixed;
+    #[ignore = "needs real libvirt"]
     save_without_etcd_leaves_clone_to_rollout, [Namespaces, Qemu], Fixed;
     #[ignore = "needs real libvirt"]
     stopped_desktop_blocks_rollout, [Namespaces, Qemu], Fixed;
