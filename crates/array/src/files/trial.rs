@@ -90,7 +90,8 @@ impl Trials {
 
     /// Begins to find out whether `new` is only a new mount of the former directory.
     pub fn compare(&self, former: &Arc<Directory>, new: &Directory) -> Option<Comparison> {
-        if !self.confirmed.is_on(former) && !self.agreed.is_on(former) {
+        self.others.get()?;
+        if !self.confirmed.is_on(former) && !self.agreed.is_on(former) && may_be_other_folder(former) {
             // Its doubt passes on to any directory but the one that it had replaced.
             return former.comparison.clone().filter(|it| !has_visit(new, it.trial).unwrap_or(false));
         }

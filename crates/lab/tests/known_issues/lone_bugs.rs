@@ -82,6 +82,8 @@ scripts! {
     second_mount_of_copy_passes_for_array, [], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
     refuted_copy_passes_once_host_is_away, [], Fixed;
+    #[ignore = "depends on a race or on the machine's speed"]
+    idle_remount_lets_copy_pass, [], Fixed;
     #[ignore = "depends on the clock"]
     copy_passes_for_failed_mount, [], Open("a durable flush was answered from the copy");
     #[ignore = "takes minutes, and depends on the machine"]

@@ -28,6 +28,7 @@ scripts! {
     slowly_arriving_file_is_adopted, [], Fixed;
     stalled_download_is_taken_for_whole, [], Fixed;
     own_pipeline_blocks_import, [], Fixed;
+    mapped_writer_goes_unnoticed, [], Open("mapped for writing is imported without");
     packed_files_still_pass_for_raw, [], Fixed;
     #[ignore = "depends on a race or on the machine's speed"]
     recover_calls_half_import_an_image, [Fuse], Fixed;
