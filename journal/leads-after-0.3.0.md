@@ -10,9 +10,13 @@ The models that made and tested the fixes read these gaps in the code. None has 
 | Copies of the array | `recover` knows an old one only on a host that `init` or `join` has set up |
 | Power cuts | An owner that dies between a checkpoint and telling its peer may leave writes unlogged for over 10 s |
 | Revocation | NBD clients, and commands on a site with its own etcd, don't check a server against the revocations |
-| Readers | One may reconnect to other content through a relay. So may one whose VM migrates or is saved while its daemon is down. A copy with several connections may be short if an interrupted resize has left the old size in etcd |
+| Readers | One may reconnect to other content if its VM migrates or is saved while its daemon is down. A copy with several connections may be short if an interrupted resize has left the old size in etcd |
 | Imports | A raw disk that holds one container or compressed stream and only zeros besides is converted, unless it is named `.raw`. A writer that stalls for a whole import goes unnoticed |
 | Upgrades | A clone without a digest that the preview has upgraded is not served, and its release is unchecked. A slow copy of 0.2.0's array in which blocks were only overwritten passes |
+| Saved VMs | A used save may come back if its host dies before the watcher notes a new disk, or if the mount is bare while etcd is full or lost. A save made without etcd stops protecting what it reads if its host reboots first. `image delete` takes an image that only a saved VM reads, which was seen once |
+| Deletes | One without etcd asks about neither readers nor LUNs. `has_lost_its_log` takes a look for a rescue that has timed out for none |
+| Mounts | A replica that keeps being refreshed could gain a silent newcomer's visit, and so count as confirmed |
+| Drives | Notes of readers from before an upgrade list no sockets, so a second idle drive may read on in new content |
 
 ## Looked into, and left
 
@@ -32,6 +36,9 @@ The models that made and tested the fixes read these gaps in the code. None has 
 
 ## Others
 
+- Once, after `recover --allow-older`, `disk reopen --all` passed over a disk that a reopen by name then handled.
+- Once, at a load of over 100, a cached read hung in the check's `array_down`, and once a guest in `truthful_lists`. Both may be listed bugs.
+- `record_at_stop` has no time limit, so a stop on a full array may never end.
 - A drain that is stuck on a rotten block of a segment advises a reopen, which names the damage and mends nothing.
 - `status` doesn't show how much of a volume is unchecked. `disk check` does, but doesn't check manifests.
 

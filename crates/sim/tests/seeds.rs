@@ -83,6 +83,22 @@ fn a_reopen_takes_no_batch_that_only_an_old_handle_shows_whole() {
     must_pass(93005101);
 }
 
+/// A known issue.
+#[test]
+#[ignore = "a seed may play differently after any change to the core"]
+#[should_panic(expected = "DurableLost")]
+fn a_folder_that_has_gone_back_has_each_later_durable_write() {
+    [94009801, 94016381, 94017121].into_iter().for_each(must_pass);
+}
+
+/// A known issue.
+#[test]
+#[ignore = "a seed may play differently after any change to the core"]
+#[should_panic(expected = "waiting for hosts to leave")]
+fn hosts_leave_after_all_holders_have_died() {
+    must_pass(94005364);
+}
+
 #[test]
 fn a_seed_plays_the_same_every_time() {
     for seed in 0..10 {
