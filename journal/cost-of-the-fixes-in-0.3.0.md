@@ -91,3 +91,38 @@ These figures of the storm model have moved by more than the scoreboard allows. 
 | A write and a durable flush | 455 (419 to 507) | 458 (425 to 522) |
 
 Nothing got slower there. No fix aimed at the gains, and they are not traced. A durable flush now also waits for the host's own disk, which in this lab is the array's too, so a slow one would cost more.
+
+## All the fixes, from f518cb3a to ee701e2f
+
+The two release builds ran in turn, three times each, on a VM with 32 AMD EPYC cores that ran nothing else. Each was played by its own `blockpool-lab`, with new seeds:
+`run storm-small`, `run workday --spread 40s` and `single-requests --rounds 1 --time 1s --only reads,writes`. The figures are medians, with the range.
+No run had a wrong read or an error, and every check after a drain passed.
+
+| Load | Figure | f518cb3a | ee701e2f |
+|---|---|---|---|
+| `storm-small` | Median wait, s | 0.960 (0.947 to 1.00) | 0.983 (0.915 to 0.988) |
+| | p99 wait, s | 12.0 (11.6 to 12.8) | 12.2 (11.7 to 12.5) |
+| | Array ops, thousands | 92.1 (91.2 to 92.5) | 95.3 (94.7 to 95.5) |
+| | Reads among them | 36.8 (36.4 to 37.1) | 38.9 (38.8 to 39.2) |
+| | Drain, s | 3.68 (3.48 to 3.71) | 4.89 (4.40 to 4.95) |
+| `workday` | Median wait, s | 5.55 (5.48 to 5.86) | 5.52 (5.19 to 5.96) |
+| | p99 wait, s | 7.32 (7.26 to 7.46) | 7.01 (6.96 to 7.60) |
+| | Array ops, thousands | 116.6 (116.2 to 116.9) | 122.6 (122.1 to 122.9) |
+| | Reads among them | 57.1 (57.0 to 57.3) | 62.3 (62.0 to 63.1) |
+| | Drain, s | 5.43 (5.30 to 5.91) | 7.92 (7.84 to 8.00) |
+| | CPU for a request, µs | 523 (514 to 535) | 563 (540 to 563) |
+| Local hits of 4 KiB | p50, µs | 105 (97 to 117) | 212 (210 to 214) |
+| | p99, µs | 204 (169 to 206) | 412 (395 to 412) |
+| | At 4 x 32, thousands a second | 311 (297 to 459) | 107 (96 to 124) |
+| Remote hits of 4 KiB | p50, µs | 200 (181 to 232) | 297 (289 to 326) |
+| | p99, µs | 416 (379 to 428) | 514 (485 to 700) |
+| Remote hits of 128 KiB | p50, µs | 449 (395 to 545) | 537 (490 to 594) |
+| Writes of 4 KiB, one peer | p50, µs | 210 (183 to 214) | 208 (198 to 232) |
+| | p99, µs | 354 (342 to 408) | 391 (354 to 416) |
+| | At 4 x 32, thousands a second | 98.6 (97.9 to 99.3) | 96.8 (95.7 to 99.6) |
+
+The desktops' waits and the single writes have ranges that overlap. The array does 3 to 5% more ops, mostly reads, and drains take 33 to 46% longer. A request of `workday` takes 8% more CPU.
+
+A local hit takes twice as long, and deep reads reach a third of their rate, which is a greater loss than the fifth measured above on one connection.
+The likely cause is the round trip that a host in a VM pays for each read. `single-requests` pays it, and was not repeated without it.
+`run` sets `clock_may_stop = false`, so **the two scenarios stand for bare metal**, and don't show what hosts in VMs pay. The loads of `single-requests` were short, so its figures are rough.
