@@ -7,3 +7,5 @@ That breaks P193. The page of [check-waits-silently-for-failing-mount](check-wai
 **Cause.** The array is probed only once, at the start. `Array::folder` repeats later requests without a limit.
 
 **Open,** and untried. The script of this name shows it.
+
+Its script depends on which request meets the fault: in one run on a busy machine the export gave up at once.
