@@ -115,10 +115,10 @@ impl Site {
     pub fn stored(&self, disk: &str) -> Result<Vec<u8>> {
         let content = self.exported(disk)?;
         let is_plain = self.lab.disk_record(disk)?.home.is_some();
-        ensure!(
-            !is_plain || fs::read(self.volume(disk))? == content,
-            "the home volume of {disk} is not the whole disk"
-        );
+        // A resize extends the volume first, and may have been stopped there.
+        let half_grown = [&content[..], &[0; SIZE_BYTES]].concat();
+        let is_whole = |volume: Vec<u8>| volume == content || content.len() == SIZE_BYTES && volume == half_grown;
+        ensure!(!is_plain || is_whole(fs::read(self.volume(disk))?), "the home volume of {disk} is not the whole disk");
         Ok(content)
     }
 

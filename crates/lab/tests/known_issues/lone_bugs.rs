@@ -88,4 +88,6 @@ scripts! {
     copy_passes_for_failed_mount, [], Open("a durable flush was answered from the copy");
     #[ignore = "takes minutes, and depends on the machine"]
     many_busy_disks_outgrow_memory, [Fuse], Open("the daemon has taken");
+    #[ignore = "a host may mend the record first"]
+    half_resized_disk_fails_slow_reader, [Fuse], Open("its read gives: error");
 }
