@@ -6,4 +6,4 @@
 
 **Open.** No fix was built. The record would have to say that a resize is under way. Until then that test can fail on a very slow machine.
 
-**A second failure in that run** was "the home volume is not the whole disk", after a killed resize and a recovery. It is inferred that the volume had been extended and the folder not yet, and that the hosts had had time to tidy the disk. The test now allows just that state.
+**A second failure in that run** was "the home volume is not the whole disk", after a killed resize and a recovery. It is inferred that the volume had been extended and the folder not yet, and that the hosts had had time to tidy the disk. The test now allows that state, and only between a stopped resize and its repeat, as a second model asked.

@@ -5,6 +5,7 @@
 | Seeds | What happens | Cause, from the trace | A fix would be |
 |---|---|---|---|
 | 94009801, 94016381, 94017121 | Some time after the array has gone back, the folder as a power cut would leave it lacks a later durable write | Not known. It may be the check's fault. The first also fails without the fixes for lost paths | |
+| 94026311 | A stale read just after a reopen, once the array has gone back | Not traced. It looks like the false alarms below | |
 | 94005364 | Hosts don't leave after all of a disk's holders have died | Not known. Spare copies are in its trace, and it passes without the fixes for lost paths | |
 | 93005101 | The array goes back to the middle of a batch. Its writer reopens the disk at that batch, whose last blocks the folder lacks, and reports no unreadable block | `Batch::is_whole` reads through any handle, and that host still has the earlier file open. Another host finds the batch before it, so the real command refuses if a second host runs (R28) | To read those blocks afresh |
 | 92021254 and 93030524, which may no longer play so | A host that holds no log shows a sound disk as damaged | Probably `while_closed`, which notes a failed opening although the head has changed meanwhile. Nothing tries that again | To note it only under the same head |

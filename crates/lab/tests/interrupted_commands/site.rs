@@ -37,6 +37,8 @@ pub struct Site {
     gate: watch::Sender<Arc<Gate>>,
     /// Whether a gated run is using the operator's mount. Other commands then use a host's.
     has_gated_run: Cell<bool>,
+    /// Whether the disk that is being read has a stopped resize, which extends the volume before the disk.
+    pub is_amid_resize: Cell<bool>,
     /// Clients that stay until [`Site::hang_up`], so that their disks stay dirty.
     guests: RefCell<Vec<Client>>,
     /// The files that a command has said that it has kept under another name. They are the operator's (R26).
@@ -89,8 +91,8 @@ impl Site {
         let ArrayConfig::Files { directory, .. } = &mut config.array else { unreachable!("the lab has files") };
         *directory = lab.mount_point(Some(Node::Host(0)));
         fs::write(dir.path().join("elsewhere.toml"), config.to_toml())?;
-        let (has_gated_run, guests, moved_aside, transcript) = Default::default();
-        Ok(Site { lab, gate, has_gated_run, guests, moved_aside, transcript, runtime, dir })
+        let (has_gated_run, is_amid_resize, guests, moved_aside, transcript) = Default::default();
+        Ok(Site { lab, gate, has_gated_run, is_amid_resize, guests, moved_aside, transcript, runtime, dir })
     }
 
     /// A place for a file that is not on the array. Commands run in this folder.
@@ -115,9 +117,8 @@ impl Site {
     pub fn stored(&self, disk: &str) -> Result<Vec<u8>> {
         let content = self.exported(disk)?;
         let is_plain = self.lab.disk_record(disk)?.home.is_some();
-        // A resize extends the volume first, and may have been stopped there.
         let half_grown = [&content[..], &[0; SIZE_BYTES]].concat();
-        let is_whole = |volume: Vec<u8>| volume == content || content.len() == SIZE_BYTES && volume == half_grown;
+        let is_whole = |volume: Vec<u8>| volume == content || self.is_amid_resize.get() && volume == half_grown;
         ensure!(!is_plain || is_whole(fs::read(self.volume(disk))?), "the home volume of {disk} is not the whole disk");
         Ok(content)
     }

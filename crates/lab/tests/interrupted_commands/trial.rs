@@ -347,7 +347,9 @@ impl<'a> Bench<'a> {
     /// While a command is half done, whatever is listed is whole, and data that the command is to keep is there.
     fn check_halfway(&self, subject: &Subject) -> Result<()> {
         if self.case.reach == Reach::Subject {
+            self.site.is_amid_resize.set(self.case.command.starts_with("disk resize"));
             let mut found = Listing::of(self.site)?.state(self.site, &subject.name)?;
+            self.site.is_amid_resize.set(false);
             if found.kind == Kind::Nothing && self.is_in_a_draft(subject)? {
                 found = subject.after.clone();
             }
