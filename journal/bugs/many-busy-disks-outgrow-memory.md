@@ -9,3 +9,5 @@
 **Cause.** Not known. Something for each busy disk is not counted, and `Overrun` takes at most a sixteenth of the memory from the cache to make up for it.
 
 **Open.**
+
+One play of the check, `power_cut_before_a_fence`, also went 49 MiB over with a few disks. The check allows 64.
