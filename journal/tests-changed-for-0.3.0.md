@@ -192,3 +192,10 @@ Up to f3a3b64b. **The verdicts are model-labelled,** by a model that wrote none 
 
 **Promises, against f518cb3a.** No text is weaker. P7, P64, P75 and the paragraph on clocks are stronger. P49's exception has become a narrower limit.
 **P42 is weaker in effect.** If the host that stays off held a disk's log, the reopen itself now waits for a fence, where the preview also took a `forget`. The changelog and the caveat of P42 say so.
+
+## After the last review
+
+| Test | Change |
+|---|---|
+| `interrupted_commands` | Between a stopped resize and its repeat, the volume may be longer by zeros. A second model found the first form too wide, and this is the narrower one that it proposed |
+| damaged-rescue-beats-sound-one | It had lost its scene: it took a spare copy for the peer's rescue, and passed with that and the owner's log as its two copies. It failed once such copies were deleted. It now waits for the rescue, and removes the spare copy. It fails at f518cb3a again |
