@@ -12,3 +12,5 @@ That breaks P50. It came with the fix of [image-without-manifest-vanishes](image
 **Test.** The script of this name. With `CONTROL=1` a whole image is still named.
 
 **Cost.** Each image without a manifest costs a look at every volume.
+
+The first form of the fix looked at every volume anew for each such index, one at a time. After many interrupted imports `recover` then missed the limit of `interrupted_commands`. It now looks at each once, side by side.

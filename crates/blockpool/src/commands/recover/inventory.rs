@@ -196,9 +196,11 @@ impl Inventory {
         let described = files.iter().filter_map(|name| ManifestName::parse(name)).filter(|name| name.number == 0);
         let cloned = self.disks.iter().filter_map(|disk| disk.origin.as_ref()).map(|image| image.volume.id);
         let known = BTreeSet::from_iter(described.map(|name| name.volume).chain(cloned));
-        for identity in array.list_identities().await?.into_iter().filter(|identity| !known.contains(identity)) {
-            let (index, _) = index::volume_of(identity);
-            if files.contains(&index) && !is_unfilled(array, identity).await? {
+        let mut orphans = array.list_identities().await?;
+        orphans.retain(|identity| !known.contains(identity) && files.contains(&index::volume_of(*identity).0));
+        let unfilled = if orphans.is_empty() { Vec::new() } else { unfilled(array).await? };
+        for identity in orphans {
+            if !unfilled.contains(&identity) {
                 let link = identity_link(Path::new(""), identity);
                 self.problems.push(format!("no manifest names the image at {}; its file is kept", link.display()));
             }
@@ -220,13 +222,11 @@ impl Inventory {
 }
 
 /// An import makes its index before it has filled its volume.
-async fn is_unfilled(array: &Array, identity: VolumeId) -> Result<bool> {
-    for name in array.list().await? {
-        if array.unfilled_identity(&name).await.is_ok_and(|found| found == Some(identity)) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+async fn unfilled(array: &Array) -> Result<Vec<VolumeId>> {
+    let names = array.list().await?;
+    let looks = Vec::from_iter(names.iter().map(|name| array.unfilled_identity(name)));
+    let found: Vec<_> = stream::iter(looks).buffer_unordered(ENTRIES_AT_ONCE).collect().await;
+    Ok(found.into_iter().flatten().flatten().collect())
 }
 
 impl Entry {
