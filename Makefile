@@ -41,12 +41,12 @@ endef
 check-libvirt: build guest
 	$(call build-earlier,preview,f518cb3a,-p blockpool -p blockpool-lab)
 	BLOCKPOOL_BIN=$(TARGET)/release check/libvirt/run
-	export BLOCKPOOL_PREVIEW=$(TARGET)/preview/target/release && $(SCRIPTS_OUTSIDE_CI) 'binary(known_issues) & test(/^libvirt::/)'
+	export BLOCKPOOL_PREVIEW=$(TARGET)/preview/target/release && $(SCRIPTS_OUTSIDE_CI) 'binary(scripts) & test(libvirt::)'
 
 # The other scripts of known bugs that CI leaves out. Some upgrade a site of 0.2.0. Needs root.
 check-more: guest
 	$(call build-earlier,0.2.0,d766f73,-p blockpool)
-	export BLOCKPOOL_OLD=$(TARGET)/0.2.0/target/release && $(SCRIPTS_OUTSIDE_CI) 'binary(known_issues) - test(/^libvirt::/)'
+	export BLOCKPOOL_OLD=$(TARGET)/0.2.0/target/release && $(SCRIPTS_OUTSIDE_CI) 'binary(scripts) - test(libvirt::)'
 
 # Plays the lab's loads in virtual time, and fails if a figure is far from the one in docs/scoreboard.md.
 scoreboard:

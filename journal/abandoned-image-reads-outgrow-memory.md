@@ -7,6 +7,6 @@ suspected, and a tester of the clients reproduced it. It takes a long hang and a
 
 **Fix** (R30). When a connection to an image closes, the host forgets its reads, and the pool drops them and their waiters. The blocks that they have sent for still come, and are kept.
 
-**Test.** `known_issues/abandoned-image-reads-outgrow-memory`.
+**Test.** `regressions/clients/abandoned-image-reads-outgrow-memory`.
 
 **Cost.** A pass over the waiting reads at each such hang-up. The requests to the array stay until it answers, but each block is asked for only once, so they are bounded by the image's size. For a large image that was [not enough](abandoned-image-requests-add-up.md).

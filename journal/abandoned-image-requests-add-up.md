@@ -10,4 +10,4 @@ takes over 1 KiB until it is answered. Only the image's size bounded their numbe
 
 **Cost.** A few MiB stay for each image that hangs. Prefetches in a page that is dropped are given up with it.
 
-**Tests.** `known_issues/abandoned-image-requests-add-up`, in which the daemon now reaches 51 MiB, and `reads_of_an_image_that_hangs_…` in the pool's `memory.rs`.
+**Tests.** `regressions/clients/abandoned-image-requests-add-up`, in which the daemon now reaches 51 MiB, and `reads_of_an_image_that_hangs_…` in the pool's `memory.rs`.

@@ -8,6 +8,6 @@ A tester of the clients found it.
 
 **Fix** (R30). A merge's read counts as abandoned once no queued or parked write wants its block, and is dropped with the others. Its base is forgotten too, so that a later write doesn't wait for it.
 
-**Test.** `known_issues/abandoned-merges-outgrow-memory`.
+**Test.** `regressions/clients/abandoned-merges-outgrow-memory`.
 
 **Cost.** These reads count towards the 1,024 unwanted requests after which [a source is asked for nothing more](abandoned-reads-stop-flushes.md), until it answers.

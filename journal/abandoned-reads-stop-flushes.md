@@ -8,7 +8,7 @@ The guest's flush and its read of a block in memory then waited until the array 
 **Fix** (R30). Every read and flush begins. The limit is kept for each source: the pool, the image, the redo log and the volume. A block whose source is at its limit is postponed, and looked up again
 when that source has room. A postponed block has no request out, so nothing is left of it if its client hangs up.
 
-**Test.** `known_issues/abandoned-reads-stop-flushes` and `abandoned-reads-stop-cached-reads`.
+**Test.** `regressions/clients/abandoned-reads-stop-flushes` and `abandoned-reads-stop-cached-reads`.
 
 **Cost.** A disk can have four times as many requests out for nobody. A write to part of a block now waits too, if the old content must come from a source that is at its limit.
 

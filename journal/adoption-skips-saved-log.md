@@ -11,4 +11,4 @@
 
 **Cost.** One more listing of the folder. While such a file is kept, another volume of that name needs `--volume-only` too.
 
-**Test.** `known_issues/adoption-skips-saved-log`.
+**Test.** `regressions/without_etcd/adoption-skips-saved-log`.

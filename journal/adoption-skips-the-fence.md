@@ -13,4 +13,4 @@ Until now it could also find a redo log empty just before an old host wrote to i
 
 **Cost.** Until each abandoned host is fenced, nothing can be adopted, not even a file that no host ever had. The refusal says how to fence it. An adoption makes two more reads of etcd.
 
-**Test.** `known_issues/adoption-skips-the-fence`.
+**Test.** `regressions/names/adoption-skips-the-fence`.

@@ -10,7 +10,7 @@ It takes arguments that are enough to reach the device, such as `--ip`, `--usern
 **Fix.** A daemon refuses to start if `array.fence.command` has an option, and says where options go. Commands don't run such an agent. Adding `--action=status` would not be enough, since `plug` and the host's own
 lines would still be unread, and the answer could be for another host. Other arguments stay allowed, for `sudo` or an interpreter: without an option an agent has no device to call.
 
-**Test.** `known_issues/agent-with-arguments-reboots`, whose agent follows the same convention (`AGENT=…/fence_dummy` runs the real one), and `an_agent_that_may_cut_the_power_is_refused`.
+**Test.** `regressions/operating/agent-with-arguments-reboots`, whose agent follows the same convention (`AGENT=…/fence_dummy` runs the real one), and `an_agent_that_may_cut_the_power_is_refused`.
 Four tests that ran their agent by `sh -c` now run the same text from a file.
 
 **Cost.** `sh -c` and `sudo -n` need a script. What a script does is the operator's word, as `supports_status` is, and the guide says that it must add no argument.

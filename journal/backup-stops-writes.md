@@ -13,7 +13,7 @@ A write still takes the disk at once, and so does a read once the owner has no c
 **Cost.** A new reply between hosts. The backup's uncached reads wait for as long as the owner's do. A VM that has moved away from a host without the array, and only reads, waits up to 30 s and not 10
 if its source stays connected. And a migration's destination [may not start](destination-never-starts.md) while the guest is active on such a host.
 
-**Tests.** `known_issues/backup-stops-writes` has both faults. `corners/backups.rs` has the active guest, and the VM that has moved.
+**Tests.** `regressions/clients/backup-stops-writes` has both faults. `corners/backups.rs` has the active guest, and the VM that has moved.
 
 ## What is left
 

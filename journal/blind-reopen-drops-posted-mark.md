@@ -11,4 +11,4 @@ The reopen succeeds, and writes of over ten seconds ago are lost without a word.
 
 **Cost.** If that machine can't read a redo log that also has a gap which can't be rebuilt, the sound writes before the gap may be given up. That is reported.
 
-**Test.** `known_issues/blind-reopen-drops-posted-mark`.
+**Test.** `regressions/operating/blind-reopen-drops-posted-mark`.

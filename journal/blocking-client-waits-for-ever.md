@@ -10,6 +10,6 @@ Nothing is lost or wrong. QEMU, libnbd and fio read while they send, and did not
 **Fix** (R10). Most first writes [no longer need a sign of life](first-write-before-a-close-is-lost.md). Where one does, a connection that can send no more and shows none for 10 s is closed. It has been counted by then, and
 the disk's other writers, which have been idle for as long, are displaced. So its next connection needs none. New bytes from the client can't count as a sign of life, since the host doesn't know how many a dead client's kernel may hold.
 
-**Test.** `known_issues/blocking-client-waits-for-ever` and `moved-blocking-client-waits`.
+**Test.** `regressions/clients/blocking-client-waits-for-ever` and `moved-blocking-client-waits`.
 
 **Cost.** After a move, or beside a writer, such a client waits 10 s, and has to reconnect. So does one that is paused just then, with its receive window full. An idle writer beside it has to reconnect too.

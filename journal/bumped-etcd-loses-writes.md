@@ -7,7 +7,7 @@
 **Fix** (R35). Each transaction of a daemon demands that host's own key at the revision at which it was last seen, so it changes nothing in an etcd that lacks the host's last swap, and ends that etcd's identity.
 This needs no array. Hosts that have made no swap since the backup [learn of it from the array](etcd-member-old-in-partition.md).
 
-**Test.** `known_issues/bumped-etcd-loses-writes`, which now goes on through `recover` and reads every write back.
+**Test.** `regressions/without_etcd/bumped-etcd-loses-writes`, which now goes on through `recover` and reads every write back.
 
 **Cost.** One more comparison and one more key in each transaction, and a second key written by each swap.
 

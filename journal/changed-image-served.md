@@ -11,7 +11,7 @@
   Hosts don't rebuild a whole index: each would have to read the whole image, where `image index` reads it twice for all.
 - `disk clone` and `disk restore` compare the whole image with its digest between copying a clone and publishing it.
 
-**Tests.** `known_issues/changed-image-served`, `indexes::` end to end and in the pool's tests, and the simulator, whose images rot again. It finds the planted bugs `MismatchIsServed`, `ServeBeforePiece` and `ServeWithoutPiece`.
+**Tests.** `regressions/names/changed-image-served`, `indexes::` end to end and in the pool's tests, and the simulator, whose images rot again. It finds the planted bugs `MismatchIsServed`, `ServeBeforePiece` and `ServeWithoutPiece`.
 The tests that had reads go on unchecked beside a lost or hanging index now have them wait, and be right once it is back.
 
 **Cost,** from single plays of the storm model, against the scoreboard from before:
@@ -35,7 +35,7 @@ Where the storage can clone, each `disk clone` reads its image through.
 - `upgrade` left every image without an index. It now makes them (`upgrading::a_bitmap_becomes_…`).
 - A connection from before `image index` went on reading unchecked, and so put changed blocks into the map that clones use too. `image index` now gives each host the digest, and a host uses
   one that it knows for all readers (`indexes::a_reader_from_before_the_index_…`).
-- `recover` dropped the digest with a lost manifest. It now takes it from [the clone's manifest](unindexed-image-changes.md) or [the index](older-clone-loses-digest.md) (`known_issues/lost-manifest-loses-digest`).
+- `recover` dropped the digest with a lost manifest. It now takes it from [the clone's manifest](unindexed-image-changes.md) or [the index](older-clone-loses-digest.md) (`regressions/names/lost-manifest-loses-digest`).
 - `status` never named a lost index if a read of the image took longer than a tick (`a_lost_index_is_reported_however_slowly_the_image_is_read`).
 
 The fuzz target `index` demanded an answer to every read, which only an unchecked read can give. It now allows a wait if the digest is forged or several blocks are damaged, and then demands that it is reported, and answered rightly once the index is back.

@@ -8,7 +8,7 @@
 an image or a disk. Those leave a notice too, so that a copy can't undo a release or a switch. A first attempt posted notices twice a second, and missed a copy that lacked only the last swaps. Now the swap waits for its notice.
 At first a command that got no listing within 3 s dropped the check, and succeeded on a copy. It now keeps the question open while it works, and asks once more if it finishes first.
 
-**Tests.** `known_issues/copied-etcd-serves-old-data`, the two tests `recovery::old_etcd::a_copy_that_lacks_only_…` and `a_command_that_the_array_keeps_waiting_…`.
+**Tests.** `regressions/without_etcd/copied-etcd-serves-old-data`, the two tests `recovery::old_etcd::a_copy_that_lacks_only_…` and `a_command_that_the_array_keeps_waiting_…`.
 
 **Cost.** A command lists one more folder, and waits up to 3 s for that. If it has written to etcd, it ends with one more write there and a notice.
 

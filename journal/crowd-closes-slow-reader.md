@@ -7,6 +7,6 @@
 
 **Fix.** It is as large as the host's buffers, from 4 to 8 MiB. So it is as before from 256 MiB of memory on.
 
-**Test.** `known_issues/crowd-closes-slow-reader`.
+**Test.** `regressions/clients/crowd-closes-slow-reader`.
 
 **Cost.** Such hosts have no more slack in a flood than they had.

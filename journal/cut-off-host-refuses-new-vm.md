@@ -12,4 +12,4 @@ A review of [the earlier fix](restarted-vm-gets-old-record.md) suspected it, and
 **A fix to try.** None has been tried. The host can't tell this VM from one that started before the reopen, which must be refused. It could drop the binding of a process that it has never answered a request, since that remembers nothing of the disk.
 Or a daemon that has lost its lease in etcd could forget the readings of disks that have no client there, but then no VM could start there until etcd is back. The pinned name avoids it.
 
-**Tests.** `known_issues/cut-off-host-refuses-new-vm` and `known_issues/paused-host-keeps-old-record`.
+**Tests.** `regressions/clients/cut-off-host-refuses-new-vm` and `regressions/names/paused-host-keeps-old-record`.

@@ -7,7 +7,7 @@ Two daemons had ended by then. The next run refused, since they didn't answer, a
 
 **Fix** (R27). It looks for the request once more afterwards, and stays if that is gone or the array doesn't answer.
 
-**Test.** `known_issues/daemon-ends-on-lost-request`. The step itself needs a race, and passed three times of three on a quiet machine without the fix.
+**Test.** `regressions/clients/daemon-ends-on-lost-request`. The step itself needs a race, and passed three times of three on a quiet machine without the fix.
 
 **Cost.** One listing.
 

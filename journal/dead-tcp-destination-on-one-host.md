@@ -8,6 +8,6 @@ A client on the Unix socket then wrote and flushed, and the dead one's writes la
 **Fix** (R10). The first fix looked for the hang-up again if another connection was writing. That brought the bug with goodbyes back, and missed a FIN that was stuck behind data, as a tester showed three times of three.
 Now a TCP connection's first writes wait for [a sign of life](dead-destination-writes-late.md#over-tcp), which is asked for after the other connections' next writes have been made to count as first ones.
 
-**Test.** `known_issues/dead-tcp-destination-on-one-host` and `dead-tcp-destination-sends-no-fin`.
+**Test.** `regressions/clients/dead-tcp-destination-on-one-host` and `dead-tcp-destination-sends-no-fin`.
 
 **Cost.** That of the sign of life.

@@ -8,6 +8,6 @@ The guide says to migrate as with any shared storage. Nothing is lost or wrong. 
 
 **A fix to try.** None is small: a host without the array would have to forward its guest's writes. By the code, pausing the VM for 30 s lets the destination start.
 
-**Test.** `known_issues/destination-never-starts` is expected to fail.
+**Test.** `regressions/clients/destination-never-starts` is expected to fail.
 
 **Closed** with the redo log. The script [passes on the new store](switch-tests-clients.md).

@@ -6,7 +6,7 @@
 
 **Fix.** Both drop a device's cached pages when they open it. Direct reads would need aligned buffers for the labels and for the last bytes of a file.
 
-**Test.** `known_issues/device-read-from-page-cache`. All of the 1 MiB that it checks was old before, with either command.
+**Test.** `regressions/operating/device-read-from-page-cache`. All of the 1 MiB that it checks was old before, with either command.
 
 **Cost.** None.
 

@@ -12,7 +12,7 @@ It would have looked at the array as it swapped its silent peers out, but with n
 
 Marking the read of the record was not chosen. A disk has one call for its record at a time, so swaps, notes and drains would have queued behind the check, and that has starved drains before.
 
-**Tests.** `known_issues/dirty-owner-reads-beside-second-etcd`. The tester's script raced with the owner's 10 s, and won in four runs of four. A busy machine would lose, so the test
+**Tests.** `regressions/without_etcd/dirty-owner-reads-beside-second-etcd`. The tester's script raced with the owner's 10 s, and won in four runs of four. A busy machine would lose, so the test
 shows the owner the earlier notices until its last look before the read. `corners/second_etcd.rs` shows that an earlier check doesn't count, and that a slow one holds up no new peer.
 
 **Cost.** While a dirty disk has no lease, its reads and flushes wait for a listing of the notices, as [a clean disk's do](etcds-side-by-side.md). If the array has just stopped answering they wait 2 s, once, or until there is a lease.

@@ -9,4 +9,4 @@ one host that is rolled back after the destination has written. Nothing is lost 
 
 **What is left.** Any other client is closed as before, and so is every real VM. Sparing emulators too [let a killed client's write land](exporting-emulator-overwrites.md), and was undone. A fix to try: keep a displaced connection's count and record for its client's next connection on that host. That gives other hosts' ghosts no more room than they had when the old connection could write on.
 
-**Test.** `known_issues/displaced-vm-waits-for-etcd`, in which `qemu-io` stands for the VM. `unknown-vm-waits-for-etcd` is expected to fail.
+**Test.** `regressions/without_etcd/displaced-vm-waits-for-etcd`, in which `qemu-io` stands for the VM. `unknown-vm-waits-for-etcd` is expected to fail.

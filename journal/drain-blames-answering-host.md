@@ -10,4 +10,4 @@ Only then does it compare the clock with the deadline, and it judges the owner b
 
 **Cost.** None.
 
-**Test.** `known_issues/drain-blames-answering-host`.
+**Test.** `regressions/operating/drain-blames-answering-host`.

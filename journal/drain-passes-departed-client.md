@@ -14,7 +14,7 @@ since a backlog may have ended just before it asked. The log is unchanged, and n
 
 A connection over TCP counts while it has writes and isn't being read. It stops counting once its client has acknowledged a later reply. On a slow array a busy guest [can still prolong a drain](drain-repeats-for-tcp-guests.md).
 
-**Tests.** `known_issues/drain-passes-departed-client`, and `drain-awaits-departed-clients`, in which the peer comes back. That also has a first write, killed clients, and guests that still run.
+**Tests.** `regressions/without_etcd/drain-passes-departed-client`, and `drain-awaits-departed-clients`, in which the peer comes back. That also has a first write, killed clients, and guests that still run.
 
 **Cost.** Each drain asks all members for their status, which takes 2 s if one is silent, and reads the records of unused disks again. The status has a new field, and a daemon that lacks it isn't waited for.
 A drain waits for as long as those writes do, which without a peer is until one comes or the daemon is stopped. What was acknowledged is on the volume before that. A live guest over TCP whose writes are stuck
@@ -25,7 +25,7 @@ question within 2 s is asked again only if it owns a dirty disk, so a first writ
 
 ## With attachments
 
-Attachments replaced the backlogs: a detach ends whatever a client has left. That brought the bug back for a disk that is drained before it is detached (`known_issues/drain-passes-attached-client`).
+Attachments replaced the backlogs: a detach ends whatever a client has left. That brought the bug back for a disk that is drained before it is detached (`regressions/operating/drain-passes-attached-client`).
 The drain leaves a disk open if its attachment has a connection, and the disk couldn't tell a running VM's connection from one that only waits for its last requests.
 
 | Option | Verdict |

@@ -9,6 +9,6 @@ Suspected by a reviewer of [the drain's last look](drain-passes-lost-volume.md),
 **Fix** (`commands/drain.rs`). The look also reads the volume's first block, or else its last. If the command's machine can't, it asks the disk's owner to look, and then all running hosts.
 If none can within 30 s, the drain fails. A linked clone's image is treated alike.
 
-**Tests.** `known_issues/drain-passes-failing-volume` and `drain-passes-unseen-lun`.
+**Tests.** `regressions/operating/drain-passes-failing-volume` and `drain-passes-unseen-lun`.
 
 **Cost.** One read for each disk and drain. Commands have a new question for hosts, in protocol 13. On a machine that can't see a LUN, `drain` now fails while no host runs.

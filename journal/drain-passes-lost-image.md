@@ -8,6 +8,6 @@ Found by a tester of the fix.
 
 **Fix.** It also looks at each image of a linked clone, and fails if a clone still needs one that is removed, replaced or shrunk.
 
-**Test.** `known_issues/drain-passes-lost-image`.
+**Test.** `regressions/names/drain-passes-lost-image`.
 
 **Cost.** `drain` opens each such image once.

@@ -10,7 +10,7 @@ the shrunk one succeeded too, and removed its redo log and manifest.
 **Fix.** `drain` ends by looking at each disk's volume, and fails if its name no longer leads to it or it is too small. `disk release` refuses a volume that has shrunk. A file that has only lost
 its name gets a name again in the release, as before, if its pin is a hard link. [Any other volume is refused](release-passes-replaced-lun.md).
 
-**Test.** `known_issues/drain-passes-lost-volume`.
+**Test.** `regressions/operating/drain-passes-lost-volume`.
 
 **Cost.** `drain` opens each volume once more, 64 at a time, and waits up to 30 s for one that hangs. It flushes none.
 

@@ -8,6 +8,6 @@ Found by a tester of the fix.
 
 **Fix.** It allows for it with either pin, unless the file has no name left but its pin.
 
-**Test.** `known_issues/drain-refuses-unseen-link`.
+**Test.** `regressions/operating/drain-refuses-unseen-link`.
 
 **Cost.** A link whose target was renamed looks the same, and passes if no write is left to apply. The hidden name still has all the content.

@@ -12,4 +12,4 @@ from itself (`Replication::mend_segments`), as a leaving host does. The write is
 
 **Cost.** One takeover. Beside an unfenced former owner such a drain now waits for the fence, like that of any other disk with no client.
 
-**Tests.** `known_issues/drained-disk-stays-dirty`, and `a_drain_makes_a_disk_clean_…` in `corners/shutdown.rs`.
+**Tests.** `regressions/operating/drained-disk-stays-dirty`, and `a_drain_makes_a_disk_clean_…` in `corners/shutdown.rs`.

@@ -27,7 +27,7 @@ The first version only put leaving off. One guest then kept all of a host's disk
 
 That still left a disk waiting in the check's `shutdown_amid_moves`, seed 2001. Its guest stayed connected, and its peer lingered for another guest. So that peer never said that it was leaving, and the owner served until the power went.
 Now a peer says that it lingers, and an owner that lingers too takes that for leaving. The price is that a guest which still runs there waits until etcd is back, as it did already if the peer had no guests.
-An owner that has not been told to stop ignores it, so its guests go on (P44). The test is `known_issues/lingering-hosts-need-reopen`.
+An owner that has not been told to stop ignores it, so its guests go on (P44). The test is `regressions/operating/lingering-hosts-need-reopen`.
 
 ## Memory
 

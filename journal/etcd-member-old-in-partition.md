@@ -17,7 +17,7 @@ all have left there. An etcd that lacks any of it loses its identity, so it is d
 
 A daemon that passed parting logs (R29) on wrote its key too, even before its first check, and so could cover up what its last run had posted. Those swaps now write no key: any host makes them again.
 
-**Tests.** `known_issues/etcd-member-old-in-partition`, and `recovery::old_etcd`, which also has a former owner whose successor is forgotten, the parting logs, and the false alarms that must not be.
+**Tests.** `regressions/without_etcd/etcd-member-old-in-partition`, and `recovery::old_etcd`, which also has a former owner whose successor is forgotten, the parting logs, and the false alarms that must not be.
 
 **Cost.**
 
@@ -31,7 +31,7 @@ A daemon that passed parting logs (R29) on wrote its key too, even before its fi
 Until then another host believes that etcd. So does a former owner that gets no answer from the array.
 
 No fix is possible while writes go on without the array. Take a clean disk that is written while the array is down, and then a power cut and a copy of etcd from before. No memory, no file and no key
-differs from the case in which nothing was written, and there the disk must be served (P36). In a partition, a host on the far side is in the same position. `known_issues/etcd-goes-back-while-array-is-down` shows it.
+differs from the case in which nothing was written, and there the disk must be served (P36). In a partition, a host on the far side is in the same position. `regressions/without_etcd/etcd-goes-back-while-array-is-down` shows it.
 A notice on the host's own disk wouldn't do: another host may start first, and a clean disk is served without its last owner. So the write itself would have to wait for the array, against P45.
 [Commands](failed-command-leaves-no-notice.md) now post each change as they make it.
 

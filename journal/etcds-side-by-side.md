@@ -8,7 +8,7 @@ The owner went on serving the older blocks for up to 10 s.
 **Fix** (R35). The owner of a clean disk hears that the record still names it only after a check of the notices that began later. The successor waits up to 0.5 s for its notice before it serves. If the notice is posted by then, that check finds it, and ends the owner's etcd.
 On a slower array the owner can serve older data until the notice lands.
 
-**Test.** `known_issues/owner-reads-beside-second-etcd`. A read that hangs passes only if its host then logs that etcd has gone back.
+**Test.** `regressions/without_etcd/owner-reads-beside-second-etcd`. A read that hangs passes only if its host then logs that etcd has gone back.
 
 **Cost.** A read of a clean disk waits for a listing and one more read of etcd: four ops of the array, shared by all such reads of that host. That is every read, even of cached blocks, while there are fewer than
 N + 1 hosts, and otherwise those before a disk has its peers. If the array has just stopped answering, they wait 2 s, once.
@@ -17,7 +17,7 @@ With too few hosts, a cached read goes from about 5 ms to between 110 and 210 ms
 **What was tried.** At first every owner waited so, also one whose peers had only stopped giving leases. That held up drains too, and on a starved machine the torture's drain of a moving disk then ran out of time
 in three runs of three, against none of two before. [A later fix](dirty-owner-reads-beside-second-etcd.md) covers such an owner too, and has replaced the one above: the log now asks for the check, for clients' reads alone.
 
-**What is left.** An owner whose array is silent or failing goes on without the check. `known_issues/etcds-side-by-side` is expected to fail for that.
+**What is left.** An owner whose array is silent or failing goes on without the check. `regressions/without_etcd/etcds-side-by-side` is expected to fail for that.
 
 No fix is possible that keeps the other promises. That owner hears from no host and not from the array, and its etcd names it. All that is the same if the other hosts are off and the array is down, and then it must serve
 what it has cached (P45). The successor finds a clean disk, and an owner that is silent on the network and on the array. All that is the same if the owner has crashed, and then it must serve and write with no

@@ -9,6 +9,6 @@ Found by a tester of [the fix that caused it](second-program-closes-the-first.md
 
 **Fix** (R10). Emulators are off that list in `plain_names.rs`. They stay trusted in one matter: a new connection takes the place of a lost one (R28), since an export's clients get no connections of their own.
 
-**Test.** `known_issues/exporting-emulator-overwrites`.
+**Test.** `regressions/clients/exporting-emulator-overwrites`.
 
 **Cost.** A VM has to reconnect again after another program's write, and [waits if etcd is down then](displaced-vm-waits-for-etcd.md).

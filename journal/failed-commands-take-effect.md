@@ -9,7 +9,7 @@ Reopen's part has [its own page](reopen-cannot-be-repeated.md).
 **Fix.** Switching off needs the drain only to give the owner the record, so it succeeds although the drain waits. `durable-flush on` drains before it switches, as `write-through on` does.
 `status` says "a drain would have to wait" while a disk waits, or a host has trouble with the array.
 
-**Tests.** `known_issues/failed-commands-take-effect`. The guide's test of `write-through DISK off` before a fence required the failure, and now requires success and the new setting.
+**Tests.** `regressions/names/failed-commands-take-effect`. The guide's test of `write-through DISK off` before a fence required the failure, and now requires success and the new setting.
 
 **Cost.** One more drain in `durable-flush on`, which can no longer be switched on before a fence. `drain_estimate_seconds` in `status --json` may be `null`.
 

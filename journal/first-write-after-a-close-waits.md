@@ -11,4 +11,4 @@ It is answered when etcd is back. Nothing is lost or wrong.
 and not yet ended, its successor, which was killed and started on another host, and an idle destination. The host sees the same in both cases, and in the second only a new count keeps a ghost write out (P16). A wait is the lesser harm.
 Counting at once would not do either: it would close a guest that has been started elsewhere.
 
-**Test.** `known_issues/first-write-after-a-close-waits`.
+**Test.** `regressions/clients/first-write-after-a-close-waits`.

@@ -11,9 +11,9 @@ A client that leaves several requests behind in this way could always lose the l
 **Fix** (R10). Only a connection that another client could overtake unnoticed is asked for a sign of life: its disk has another writer here, or its handshake's record names another host or an earlier run. Any other writer has yet to make
 its first write, and that closes this connection.
 
-**Test.** `known_issues/first-write-before-a-close-is-lost`, and `writes_over_tcp_that_nobody_can_overtake_…` in `daemon/clients/tests.rs`.
+**Test.** `regressions/clients/first-write-before-a-close-is-lost`, and `writes_over_tcp_that_nobody_can_overtake_…` in `daemon/clients/tests.rs`.
 
 **Cost.** None. Such a first write saves a round trip.
 
 **What is left.** In the other cases the client has ended, and a source may have been resumed and written since. To carry the write out would break P16, so
-[it is dropped even if the goodbye is seen](goodbye-write-lands-late.md). A client that waits for the host to hang up, as `nbd_shutdown` does, loses nothing. `known_issues/moved-write-before-a-close-is-lost` is expected to fail.
+[it is dropped even if the goodbye is seen](goodbye-write-lands-late.md). A client that waits for the host to hang up, as `nbd_shutdown` does, loses nothing. `regressions/clients/moved-write-before-a-close-is-lost` is expected to fail.

@@ -8,6 +8,6 @@ and the call often reports no error. The write was never answered, so no confirm
 **Fix** (R10). A first write spares a connection of its own [client](paused-relay-overwrites.md) that has stopped sending but still listens. That one is read to its end, and closed unless a goodbye turns up. Its writes go first, since the client may be a relay whose
 guest has ended. Several go in the order of their handshakes. One that has yet to write, and stops sending only while the first write waits, goes after it.
 
-**Test.** `known_issues/first-write-cuts-off-shutdown`, and `a_first_write_lets_its_clients_other_…` in `daemon/clients/tests.rs`.
+**Test.** `regressions/clients/first-write-cuts-off-shutdown`, and `a_first_write_lets_its_clients_other_…` in `daemon/clients/tests.rs`.
 
 **Cost.** The first write waits for those writes. Another client's first write still closes such a connection, as it closes any writer. So does its own client's, if reads that wait are in front of the goodbye.

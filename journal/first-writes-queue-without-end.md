@@ -7,6 +7,6 @@ later one 0.75 s more: the sixteenth 12 s. The disk was idle. If the first comes
 
 **Fix.** Such a connection counts as behind only while bytes wait in its socket. Otherwise no hang-up can be stuck behind them.
 
-**Test.** `known_issues/first-writes-queue-without-end`.
+**Test.** `regressions/clients/first-writes-queue-without-end`.
 
 **Cost.** One `poll` for each look at such a connection. Those that each bring more than the host reads at once can still queue in this way.

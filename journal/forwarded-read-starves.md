@@ -7,6 +7,6 @@ against 3.3. No answer was wrong. A tester of [the limit on forwarded reads](for
 
 **Fix** (R30). Up to 1,024 reads beyond the limit wait for their turn on the owner, in order. They hold no data until then.
 
-**Test.** `known_issues/forwarded-read-starves`.
+**Test.** `regressions/clients/forwarded-read-starves`.
 
 **Cost.** After a hang, up to 1,024 reads whose clients have gone are carried out ahead of later forwarded ones.

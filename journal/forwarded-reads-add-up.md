@@ -7,7 +7,7 @@
 
 **Fix** (R30). The 16 MiB are for all of a host's disks. Another 8 MiB are for disks that have less than 128 KiB under way, so that one which hangs doesn't stop the others. The cache makes way for all beyond 8 MiB.
 
-**Test.** `known_issues/forwarded-reads-add-up`, which now peaks at 55 MiB.
+**Test.** `regressions/clients/forwarded-reads-add-up`, which now peaks at 55 MiB.
 
 **Cost.** While the 16 MiB are taken, another disk's large forwarded reads go one at a time. Eight or more further disks with such reads can take the 8 MiB too, whether they hang or are only busy.
 The rest then have [one read at a time](hung-disks-stop-forwarded-reads.md).

@@ -8,6 +8,6 @@ the reads that have not begun, and the owner holds the data of the others for th
 
 **Fix** (R30). An owner counts the blocks of a disk's unanswered reads from other hosts, begun or not, and drops a new one once they come to 16 MiB. Its host sends it again if it still wants it. Flushes pass.
 
-**Test.** `known_issues/forwarded-reads-outgrow-memory`.
+**Test.** `regressions/clients/forwarded-reads-outgrow-memory`.
 
 **Cost.** While 16 MiB of forwarded reads hang, other forwarded reads of that disk wait too, even for cached blocks. Clients with more than that in flight [take turns](forwarded-read-starves.md). At first the limit was [for each disk, and not for the host](forwarded-reads-add-up.md).

@@ -6,6 +6,6 @@
 
 **Fix.** It asks etcd for its alarms too. That one is critical, and the next step says how to make room.
 
-**Test.** `known_issues/full-etcd-shows-ok`, which also follows that step and sees the VM served.
+**Test.** `regressions/operating/full-etcd-shows-ok`, which also follows that step and sees the VM served.
 
 **Cost.** One more request to etcd for each `status`.

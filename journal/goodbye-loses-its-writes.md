@@ -9,6 +9,6 @@ connection on that host. It got a reset, and 4.4 MiB were not written. None of t
 [a sign of life](dead-destination-writes-late.md#over-tcp). A hang-up that has come by the time of that sign does start a search, for the sake of relays. If that search runs out of memory, the sign of life stands.
 For a while the search was kept [beside a writer](dead-tcp-destination-on-one-host.md), and so was the bug.
 
-**Test.** `known_issues/goodbye-loses-its-writes`, `goodbye-beside-a-writer` and `first-writes-over-tcp`.
+**Test.** `regressions/clients/goodbye-loses-its-writes`, `goodbye-beside-a-writer` and `first-writes-over-tcp`.
 
 **Cost.** That of the sign of life.

@@ -13,7 +13,7 @@ A client that only stops sending, and waits for its answers, is owed them as bef
 Over TCP the two look alike until the host sends something. So in those cases a goodbye doesn't release held first writes. They wait for [the sign of life](dead-destination-writes-late.md#over-tcp), and another connection's first
 write closes their connection. Behind a relay, an ended client can still look like one that waits. That is [the open issue](dead-destination-writes-late.md) of relayed destinations.
 
-**Test.** `known_issues/goodbye-write-lands-late` and `tcp-goodbye-write-lands-late`. In `daemon/clients/tests.rs`, `first_writes_on_another_hosts_disk_…` and `writes_before_a_goodbye_…`.
+**Test.** `regressions/clients/goodbye-write-lands-late` and `tcp-goodbye-write-lands-late`. In `daemon/clients/tests.rs`, `first_writes_on_another_hosts_disk_…` and `writes_before_a_goodbye_…`.
 
 **Cost.** NBD asks a server to carry out all requests before a goodbye. In the cases above, a client that ends without waiting for their answers can lose them. That includes a client with several connections that write,
 and the first client after a daemon's restart. No answered write is affected.

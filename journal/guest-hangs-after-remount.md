@@ -18,5 +18,5 @@ Step 1 is left as it is. It errs on the safe side, and the writer's lock ends th
 
 **Cost.** Up to three more requests to the array every 400 ms, from a host whose dead writer is not yet settled.
 
-**Test.** `a_lost_write_ends_when_its_writer_has_been_settled_on_a_new_mount` in `crates/array/tests/files/sessions.rs` fixes the order of events. `known_issues/guest-hangs-after-remount.sh` is the case on real XFS.
+**Test.** `a_lost_write_ends_when_its_writer_has_been_settled_on_a_new_mount` in `crates/array/tests/files/sessions.rs` fixes the order of events. `support/guest-hangs-after-remount.sh` is the case on real XFS.
 A race decides there, so it is only run by hand. Before the fix, three runs of three hung at the first of its ten crashes. With it, three runs of three passed all ten.

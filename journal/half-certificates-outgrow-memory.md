@@ -16,6 +16,6 @@ A tester of [the fix for long hellos](long-hellos-outgrow-memory.md) found it. A
 **Cost.** An allocation for each NBD option. A caller whose hellos and certificates come to 4 to 8 KiB now has 3 s for the rest, and waits for its turn during a flood of long handshakes, up to 46 s of NBD's 60 in a tester's runs. A post-quantum hello is about 2 KiB,
 and blockpool's certificates are under 1.
 
-**Test.** `known_issues/half-certificates-outgrow-memory`. The flood may add 23 MiB to the peak. It added 26 to 28, and now adds 16 to 19, and 18 to 19 in a reviewer's ten runs. The test doesn't check P55's 112 itself.
+**Test.** `regressions/clients/half-certificates-outgrow-memory`. The flood may add 23 MiB to the peak. It added 26 to 28, and now adds 16 to 19, and 18 to 19 in a reviewer's ten runs. The test doesn't check P55's 112 itself.
 
 **What is left.** The slack is usually 6 MiB. But the peak before the flood varies, from 87 to 94, so the worst of both would be 1 MiB over. Only fewer handshakes at once would save much more, and honest callers would then give way sooner.

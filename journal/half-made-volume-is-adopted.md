@@ -13,7 +13,7 @@ a volume with that mark unless it has `--volume-only`, and the repeated command 
 
 Giving the name last was not built: every read and write checks that the volume has its name (R19).
 
-**Test.** `known_issues/half-made-volume-is-adopted`.
+**Test.** `regressions/names/half-made-volume-is-adopted`.
 
 **Cost.** Three more flushes in each import and restore.
 

@@ -10,7 +10,7 @@ trims. If the former owner has been restarted, so that the same entries are read
 
 **Fix** (R17). A takeover drops a bookmark that has more entries than its host's own disks could have yet to apply (`Memory::could_take`). The chain is then read from its note, as after a crash.
 
-**Test.** `known_issues/handed-bookmark-outgrows-memory`. The new owner peaked at 216 MiB without the fix, and at 92 with it.
+**Test.** `regressions/clients/handed-bookmark-outgrows-memory`. The new owner peaked at 216 MiB without the fix, and at 92 with it.
 
 **Cost.** Such a handover reads the whole chain, applies again what the former owner had applied since its note, and has only the note's witnesses.
 

@@ -10,6 +10,6 @@ By reading, a bookmark's entries and the maps in a former writer's log go uncoun
 
 **Fix** (R30). Fingerprints may be forgotten. All of a host's takeovers together keep no more of them than its owners may, a tenth of its memory, and a page beyond that. The cache makes way for them.
 
-**Test.** `known_issues/handed-map-outgrows-memory`. The new owner peaked at 182 MiB without the fix, and at 46 with it.
+**Test.** `regressions/clients/handed-map-outgrows-memory`. The new owner peaked at 182 MiB without the fix, and at 46 with it.
 
 **Cost.** Blocks whose fingerprints are dropped are read from the array again, and a rollback of them is noticed only by the witnesses, as after a crash. A lone disk's map was cut to the same size at the next tick.

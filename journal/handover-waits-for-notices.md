@@ -17,7 +17,7 @@ the notice is made, and asked about while it is flushed. So a swap also gets its
 
 The first swap can't simply go without the wait: its seals carry the record to other hosts, which drop logs by what a record says, so it must not come from a second etcd.
 
-**Test.** `known_issues/handover-waits-for-notices`. It demands four of five moves within a second. For a while it demanded only one within 0.9 s, since a starved machine can miss the limit by itself. That eased it, so it was restored. Without the fix none takes less than 1.3 s.
+**Test.** `regressions/clients/handover-waits-for-notices`. It demands four of five moves within a second. For a while it demanded only one within 0.9 s, since a starved machine can miss the limit by itself. That eased it, so it was restored. Without the fix none takes less than 1.3 s.
 
 **Cost.** A move still takes twice as long as it did without R35. Later moves than the test's take longer: a tester measured on a very busy machine that from the seventh move on the quickest takes 0.87 s,
 and 42 of 112 took a second or more, up to 1.6 s.

@@ -9,6 +9,6 @@ and the dead write replaces that. The source's host is well throughout. Found by
 
 **Fix** (R10). While the record is recovering, the owner that wrote its segments is asked too, at both times. Each of the two must say what it said before.
 
-**Test.** `known_issues/handshake-amid-takeover`. It shows nothing on a machine so slow that another host ends the takeover first.
+**Test.** `regressions/clients/handshake-amid-takeover`. It shows nothing on a machine so slow that another host ends the takeover first.
 
 **Cost.** During a takeover, a TCP handshake and its first write each wait for two hosts in turn, so for up to 20 s if both are silent.

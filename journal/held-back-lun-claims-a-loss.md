@@ -12,4 +12,4 @@
 
 **What is left.** `status` and the first reopen still say that the redo log ends early.
 
-**Test.** `known_issues/held-back-lun-claims-a-loss`.
+**Test.** `regressions/operating/held-back-lun-claims-a-loss`.

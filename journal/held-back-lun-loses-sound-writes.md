@@ -9,6 +9,6 @@ redo log: all 192 KiB in the three sound batches were gone. A volume in the fold
 
 **Fix.** Forget that mark before the salvage, if the operator has named the disk. `--volume-only` still keeps an old folder's writes off the LUN.
 
-**Test.** `known_issues/held-back-lun-loses-sound-writes`.
+**Test.** `regressions/operating/held-back-lun-loses-sound-writes`.
 
 **Cost.** None. The operator has named the disk, which is the word that the hold-back waits for.

@@ -13,4 +13,4 @@ So it can have a later write, and lack one that was committed in the next segmen
 
 **Cost.** One more log is read.
 
-**Test.** `known_issues/holed-mirror-beats-owner` and `restore-takes-holed-mirror`.
+**Test.** `regressions/without_etcd/holed-mirror-beats-owner` and `restore-takes-holed-mirror`.

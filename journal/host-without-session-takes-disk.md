@@ -12,5 +12,5 @@ Before it comes to that, the host removes a hidden file that holds 2 MiB for thi
 
 **Cost.** 2 MiB of the array. If no host has a session, nobody gathers a dead owner's log until there is room, as when no host has the array.
 
-**What is left.** The file helps once, since other hosts' writes may take what it frees, and under a snapshot not at all. That host's own guests then wait: `known_issues/guest-waits-on-host-without-session` is expected to fail.
+**What is left.** The file helps once, since other hosts' writes may take what it frees, and under a snapshot not at all. That host's own guests then wait: `regressions/operating/guest-waits-on-host-without-session` is expected to fail.
 Marks that are made beforehand would not do, since the name of a writer's file says in which boot it runs.

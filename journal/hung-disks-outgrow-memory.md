@@ -11,6 +11,6 @@ So it takes more hung disks than the host has MiB of cache.
 **A fix to try.** None has been built. Granting that one read only while the cache could make way would bring back the earlier bug, from as many hung disks on. Pieces of 128 KiB, once the host's 24 MiB are taken,
 would need eight times as many disks, and a forwarded read can't be answered in pieces today.
 
-**Test.** `known_issues/hung-disks-outgrow-memory`.
+**Test.** `regressions/clients/hung-disks-outgrow-memory`.
 
 **Closed** with the redo log. The script [passes on the new store](switch-tests-clients.md).

@@ -9,4 +9,4 @@ then had no answer in 30 s. With ten hung disks, or before [the limit for a whol
 
 **Cost.** That is at most 1 MiB for each disk, and the cache makes way for it.
 
-**Test.** `known_issues/hung-disks-stop-forwarded-reads`.
+**Test.** `regressions/clients/hung-disks-stop-forwarded-reads`.

@@ -9,6 +9,6 @@ Before [every LUN was held back](running-daemon-vouches-for-old-folder.md) it en
 
 **Fix.** Give up as for a manifest, once the array has gone on answering for 15 s, and hold that LUN back.
 
-**Test.** `known_issues/hung-lun-log-blocks-recover`.
+**Test.** `regressions/without_etcd/hung-lun-log-blocks-recover`.
 
 **Cost.** 15 s for each such LUN.

@@ -9,4 +9,4 @@ although it had no VM.
 
 **The fix to try.** Close an owner whose writes can't commit. Its whole log has only committed writes, and a closed ownership answers nothing. This has not been tried.
 
-**Test.** `known_issues/idle-disk-needs-reopen` is expected to fail.
+**Test.** `regressions/operating/idle-disk-needs-reopen` is expected to fail.

@@ -14,4 +14,4 @@
 
 **Limits.** A session that is fenced while its writer lives, or whose writer ends in good order for that reason, still shows only at the next write. So does a restart of the lab's stand-in array.
 
-**Test.** `known_issues/idle-writer-death-waits-for-etcd`.
+**Test.** `regressions/without_etcd/idle-writer-death-waits-for-etcd`.

@@ -11,4 +11,4 @@ The guide's restore of that disk fails, since all that its guest had not written
 
 **Cost.** Three listings of the array for each delete of an image.
 
-**Test.** `known_issues/image-delete-misses-left-out-clone` and `image-delete-misses-left-out-overlay`.
+**Test.** `regressions/names/image-delete-misses-left-out-clone` and `image-delete-misses-left-out-overlay`.

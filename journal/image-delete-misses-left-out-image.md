@@ -9,4 +9,4 @@ The overlay is adopted again, as the guide says, and can't be opened. The same h
 
 **Fix.** The search reads every identity that has a manifest, a folder or a hidden name, and that etcd doesn't know ([making-and-removing-disks.md](making-and-removing-disks.md)).
 
-**Test.** `known_issues/image-delete-misses-left-out-image`.
+**Test.** `regressions/names/image-delete-misses-left-out-image`.

@@ -11,4 +11,4 @@ succeeds without a word, and the clone can never be opened again. With the manif
 
 **Cost.** If such an image can't be read, other images are deleted only with `--ignore-overlays`.
 
-**Test.** `known_issues/image-delete-misses-nameless-overlay`.
+**Test.** `regressions/names/image-delete-misses-nameless-overlay`.

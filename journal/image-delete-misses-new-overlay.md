@@ -12,4 +12,4 @@
 
 A delete that was killed after its claim [was finished without that search](killed-delete-misses-overlay.md).
 
-**Test.** `known_issues/image-delete-misses-new-overlay`.
+**Test.** `regressions/names/image-delete-misses-new-overlay`.

@@ -11,4 +11,4 @@ and the guide's restore then gives an overlay without its image. If the owner li
 
 **Cost.** Beside a left-out disk with such a log, any image is deleted only with `--ignore-overlays`.
 
-**Test.** `known_issues/image-delete-misses-saved-overlay`.
+**Test.** `regressions/names/image-delete-misses-saved-overlay`.

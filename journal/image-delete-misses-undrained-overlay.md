@@ -11,4 +11,4 @@ The guide's restore then gives an overlay without its image. After a drain the d
 
 **Cost.** One reading of each such redo log, and that option for every image until those files are removed.
 
-**Test.** `known_issues/image-delete-misses-undrained-overlay`.
+**Test.** `regressions/names/image-delete-misses-undrained-overlay`.

@@ -11,4 +11,4 @@ Found by a tester of [the earlier fix](image-delete-misses-left-out-clone.md).
 
 **Cost.** An unreadable left-out volume stops the removal of every image until it is mended or removed. Those reads have no time limit, so a left-out volume that hangs holds up the removal of any image, also with `--ignore-overlays`.
 
-**Test.** `known_issues/image-delete-misses-unreadable-clone`, also with `RELEASE=1`.
+**Test.** `regressions/names/image-delete-misses-unreadable-clone`, also with `RELEASE=1`.

@@ -12,4 +12,4 @@
 
 **What is left.** A second mount was not tried. It is recognised only where files have a time of birth, or the same path.
 
-**Test.** `known_issues/import-misses-other-path`.
+**Test.** `regressions/names/import-misses-other-path`.

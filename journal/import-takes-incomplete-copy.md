@@ -12,4 +12,4 @@
 
 **What is left.** A snapshot's copy of such a file is taken, like any other file.
 
-**Test.** `known_issues/import-takes-incomplete-copy`.
+**Test.** `regressions/names/import-takes-incomplete-copy`.

@@ -11,4 +11,4 @@ With the manifest it is refused. A review suspected it, and a tester of the fixe
 
 **Cost.** One listing of the array for each import.
 
-**Test.** `known_issues/import-takes-left-out-volume`.
+**Test.** `regressions/names/import-takes-left-out-volume`.

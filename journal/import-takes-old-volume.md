@@ -9,6 +9,6 @@
 
 **Fix.** Use `is_drained`.
 
-**Test.** `known_issues/import-takes-old-volume`.
+**Test.** `regressions/names/import-takes-old-volume`.
 
 **Cost.** The import reads that disk's notes and witnesses, twice.

@@ -9,6 +9,6 @@
 
 **Fix.** If the source is the file or LUN of a disk in etcd, the import refuses unless that disk is clean and has no leftovers. It fails if the record has changed by the end of the copy.
 
-**Test.** `known_issues/import-takes-undrained-volume`.
+**Test.** `regressions/names/import-takes-undrained-volume`.
 
 **Cost.** An import reads every record twice, and looks up each volume that is no larger than its source. A volume is recognised only through the mount that the command is configured with, so a copy or a snapshot is taken as it is.

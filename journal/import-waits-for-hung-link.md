@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `known_issues/import-waits-for-hung-link`.
+**Test.** `regressions/names/import-waits-for-hung-link`.

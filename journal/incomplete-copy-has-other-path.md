@@ -10,4 +10,4 @@
 
 **Cost.** One more look at each volume for each import.
 
-**Test.** `known_issues/incomplete-copy-has-other-path`.
+**Test.** `regressions/names/incomplete-copy-has-other-path`.

@@ -8,6 +8,6 @@ Found by a tester of the fix.
 
 **Fix.** The message gives both names.
 
-**Test.** `known_issues/incomplete-file-keeps-its-space`.
+**Test.** `regressions/names/incomplete-file-keeps-its-space`.
 
 **Cost.** None. The identity's bin and an index that the import had begun still stay behind.

@@ -11,4 +11,4 @@ Without the kill it is refused. A review suspected it, and a tester of the opera
 
 **Cost.** One search for each rerun.
 
-**Test.** `known_issues/killed-delete-misses-overlay`.
+**Test.** `regressions/names/killed-delete-misses-overlay`.

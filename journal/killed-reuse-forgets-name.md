@@ -9,7 +9,7 @@ Suspected by a reviewer of [an earlier fix](killed-adopt-makes-image-original.md
 
 **Fix** (R33, `commands/image_names.rs`). A sound memory is overwritten in place, for a disk too. Only one that can't be read or flushed is made anew.
 
-**Test.** `known_issues/killed-reuse-forgets-name`. `killed-adopt-makes-image-original` now damages the memory first, since its kill would otherwise never come.
+**Test.** `regressions/names/killed-reuse-forgets-name`. `killed-adopt-makes-image-original` now damages the memory first, since its kill would otherwise never come.
 
 **Cost.** One more read and flush for a name that is reused.
 

@@ -12,6 +12,6 @@ under load, and that of any thread will do to kill a process. Killing the lab's 
 
 Besides, tests copied the array's folder with `cp -a` while hosts ran, which fails if one of them removes a notice meanwhile. They now copy again. That was found by reading.
 
-**Test.** `known_issues/neighbours.sh`, which fails without either change to `lab.sh`.
+**Test.** `regressions/lone_bugs/script-harms-its-neighbours`, which fails without either change to `lab.sh`.
 
 **Cost.** None to the product. A script keeps its ports until it ends, and a test may copy the array more than once.

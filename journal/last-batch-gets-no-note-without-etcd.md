@@ -14,4 +14,4 @@ By reading, the same holds for a disk that outruns its batches.
 
 **Cost.** The bug that this brings back only makes a disk wait. To keep both, a host that has flushed the batch and can't reach etcd would have to post its log in a file, as a leaving host does.
 
-**Test.** `known_issues/last-batch-gets-no-note-without-etcd`.
+**Test.** `regressions/without_etcd/last-batch-gets-no-note-without-etcd`.

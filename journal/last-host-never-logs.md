@@ -11,6 +11,6 @@ or the disk outran its batches.
 **Fix** (R23). An owner without peers also sets the flag once its oldest write is one `redo.interval` old, which is when any batch is due. It then logs as [a leaving host does](shutdown-in-a-failover.md), and one swap
 records the mark and drops the segments and the flag. So a later power cut needs no reopen either.
 
-**Tests.** `known_issues/last-host-never-logs`, and in `crates/log/tests/corners/shutdown.rs` `the_last_host_logs_a_dead_owners_writes_in_time_for_a_power_cut` and `a_host_that_comes_while_the_last_one_logs_…`.
+**Tests.** `regressions/without_etcd/last-host-never-logs`, and in `crates/log/tests/corners/shutdown.rs` `the_last_host_logs_a_dead_owners_writes_in_time_for_a_power_cut` and `a_host_that_comes_while_the_last_one_logs_…`.
 
 **Cost.** Availability: if that host fails or is deposed between the two swaps, the disk waits for the dead host's fence. While the array refuses the batch, only the arrival of peers ends that interval.

@@ -13,4 +13,4 @@ A takeover that finds the flag fences everyone first (R23).
 
 **A fix to try.** Reserve the new ring's room before setting the flag, so that an array that refuses the batch leaves the record alone. The time of one batch would remain.
 
-**Test.** `known_issues/last-hosts-flag-stops-disk`.
+**Test.** `regressions/operating/last-hosts-flag-stops-disk`.

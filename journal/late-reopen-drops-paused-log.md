@@ -11,4 +11,4 @@ under its connected guest, and succeeds. The write that both hosts still held is
 
 **Cost.** None.
 
-**Test.** `known_issues/late-reopen-drops-paused-log`.
+**Test.** `regressions/operating/late-reopen-drops-paused-log`.

@@ -10,6 +10,6 @@ then read the new image in every block that its old bitmap didn't mark.
 **Fix.** The array's memory of an image's name now also says whether the name still stands for the content that was first adopted under it. `upgrade` uses a bitmap only then. Otherwise it lists
 every block, so the clone is read from its own volume, which 0.1.0 kept whole.
 
-**Test.** `known_issues/late-upgrade-takes-new-image`.
+**Test.** `regressions/stored/late-upgrade-takes-new-image`.
 
 **Cost.** Such a clone shares no blocks with the image. Nor does one whose upgrade was interrupted between making that memory and writing it. The memory has one more byte.

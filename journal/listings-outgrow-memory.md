@@ -6,6 +6,6 @@
 
 **Fix** (R30). A handshake fetches 32 names at a time, and sends them before it fetches more. Eight may be fetching at once.
 
-**Test.** `known_issues/listings-outgrow-memory`, in which an honest caller must also get the whole list.
+**Test.** `regressions/clients/listings-outgrow-memory`, in which an honest caller must also get the whole list.
 
 **Cost.** A listing takes one request to etcd for each 32 names, and is no longer of one instant.

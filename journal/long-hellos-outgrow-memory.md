@@ -12,4 +12,4 @@ With the exchange in a box too, the daemon reaches 109 or 110.
 
 **What was left.** [Half certificates](half-certificates-outgrow-memory.md) still took the daemon over P55's 48 MiB.
 
-**Tests.** `known_issues/long-hellos-outgrow-memory`. `a_crowd_whose_handshakes_are_long_is_let_in`, in `crates/cluster/tests/links.rs`, has honest callers with hellos of 20 KiB.
+**Tests.** `regressions/clients/long-hellos-outgrow-memory`. `a_crowd_whose_handshakes_are_long_is_let_in`, in `crates/cluster/tests/links.rs`, has honest callers with hellos of 20 KiB.

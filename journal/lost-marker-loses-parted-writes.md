@@ -16,4 +16,4 @@ Keeping the files of unknown clusters instead was rejected. They would never be 
 
 **Cost.** If several clusters fit, `array init` refuses and says which notices to remove. An emptied array that still has such notices needs `--take-over`.
 
-**Tests.** `known_issues/lost-marker-loses-parted-writes` and `lost-marker-amid-recover`. None has the deletes.
+**Tests.** `regressions/without_etcd/lost-marker-loses-parted-writes` and `lost-marker-amid-recover`. None has the deletes.

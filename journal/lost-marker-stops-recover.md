@@ -11,4 +11,4 @@ Found by the author of [another fix](lost-marker-loses-parted-writes.md).
 
 **Cost.** None.
 
-**Test.** `known_issues/lost-marker-stops-recover`, for the old cluster's marker.
+**Test.** `regressions/without_etcd/lost-marker-stops-recover`, for the old cluster's marker.

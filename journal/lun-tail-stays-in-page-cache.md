@@ -8,6 +8,6 @@ the dirty page, and would write it later, on top of what the next owner had writ
 
 **Fix** (R31). A device ends with a whole sector, so its last bytes are written directly too.
 
-**Test.** `known_issues/lun-tail-stays-in-page-cache`.
+**Test.** `regressions/operating/lun-tail-stays-in-page-cache`.
 
 **Cost.** None.

@@ -11,4 +11,4 @@ With 64 GiB it was answered after 96 s. Before [the read-back](lun-loses-its-cac
 Neither has been tried. The first only moves the wait to the trim, which would still take as long as the read-back.
 To read back only samples, or to discard twice and read nothing, would bring the silent loss back, if more rarely.
 
-**Test.** `known_issues/lun-trim-stalls-writes`, which is expected to fail. It takes two minutes.
+**Test.** `regressions/operating/lun-trim-stalls-writes`, which is expected to fail. It takes two minutes.

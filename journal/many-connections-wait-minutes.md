@@ -7,4 +7,4 @@
 
 **A fix to try.** None is known that keeps a shared relay's writes out. Programs that are [known to be no relays](second-program-closes-the-first.md) no longer wait.
 
-**Test.** `known_issues/many-connections-wait-minutes`.
+**Test.** `regressions/clients/many-connections-wait-minutes`.

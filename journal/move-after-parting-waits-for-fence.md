@@ -14,4 +14,4 @@ A later owner sets the flag anew before it writes under it. Otherwise it could f
 
 **Cost.** A new field in the record, and so in the messages that carry one. One more swap for an owner that finds such a flag and has to log before step 5.
 
-**Tests.** `known_issues/kill-after-parting-waits-for-fence`, and `parted_writes_are_served_if_the_next_owner_is_killed_…` in `corners/shutdown.rs`.
+**Tests.** `regressions/without_etcd/kill-after-parting-waits-for-fence`, and `parted_writes_are_served_if_the_next_owner_is_killed_…` in `corners/shutdown.rs`.

@@ -8,6 +8,6 @@ Found by a tester of [the fix for that VM](displaced-vm-waits-for-etcd.md).
 **Fix** (R10). A program that is only suspended stays a writer, so a newcomer must be counted first. Real VMs are closed instead of suspended, and [wait in any case](displaced-vm-waits-for-etcd.md).
 Such a writer doesn't make a later TCP client show life, though. At first it did, and `moved-blocking-client-waits` failed, since that client was closed each time.
 
-**Test.** `known_issues/newcomer-stops-displaced-vm`, in which `qemu-io` stands for the VM.
+**Test.** `regressions/clients/newcomer-stops-displaced-vm`, in which `qemu-io` stands for the VM.
 
 **Cost.** A newcomer beside such a program sends one empty write first.

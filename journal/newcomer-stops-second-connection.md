@@ -9,4 +9,4 @@ Nothing was lost or wrong. It came with [the queue of first writes](relay-overwr
 
 **Cost.** None.
 
-**Test.** `known_issues/newcomer-stops-second-connection`.
+**Test.** `regressions/clients/newcomer-stops-second-connection`.

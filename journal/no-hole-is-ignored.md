@@ -14,13 +14,13 @@
 **Fix.** That block is one byte on the wire, and `KeptZeros` in batches and leaves. Views show it as zeros, so no reader knows of it. Its write-back punches the hole and then allocates the range, since NFS has no request that does both.
 Where allocating isn't supported, as on a LUN or on NFS 3, the zeros are written.
 
-**Tests.** `known_issues/no-hole-is-ignored`, and `end_to_end/holes.rs`, in which the owner dies first.
+**Tests.** `regressions/clients/no-hole-is-ignored`, and `end_to_end/holes.rs`, in which the owner dies first.
 
 **Cost.** One more request to the array for each such range. A guest that zeroes a thin plain disk with the flag now fills its volume, as it has asked.
 
 **What failed.** Allocating takes no time, so one guest's zeroing of a thin disk took all of the array within seconds. A failed allocation keeps what it has got, and then no disk could be logged, nor the trim that would have freed the room.
 Failing that write-back would stall the disk over room that its zeros don't need. So the range now stays a hole if it would leave less than a tenth of the array, unless it takes only what it had, or the volume would fit a hundred times into the rest.
-An allocation that fails all the same is punched again (`known_issues/one-zeroing-fills-the-array`).
+An allocation that fails all the same is punched again (`regressions/operating/one-zeroing-fills-the-array`).
 
 **Limits.** A layered disk has no place that a block will be written to, so it reserves nothing. On any disk a later write first needs room in a segment. It waits for that, and never fails with `ENOSPC`.
 Block status still reports such zeros as a hole, which in NBD says just that. Zeros that are written as data still punch a hole, and the stand-in array ignores the flag.

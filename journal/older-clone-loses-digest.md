@@ -7,6 +7,6 @@ A tester of [the fix for images without a digest](unindexed-image-changes.md) fo
 
 **Fix** (R13). `recover` gives each manifest that lacks the digest that of any other of the same image, and as a last resort that of the index's header. If that index is there and can't be read, it fails and says what to do. A damaged one is among the problems that it lists.
 
-**Tests.** `known_issues/older-clone-loses-digest`, and `lost-manifest-loses-digest`, which has its earlier cases again. `drop_digest.py` makes the older manifests.
+**Tests.** `regressions/stored/older-clone-loses-digest`, and `lost-manifest-loses-digest`, which has its earlier cases again. `drop_digest.py` makes the older manifests.
 
 **Cost.** Such an index holds up `recover` until it can be read or is removed.

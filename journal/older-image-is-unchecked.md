@@ -16,7 +16,7 @@ if it loses its index, its manifest and etcd together, and an earlier version wr
 **Fix** (R13). On files and LUNs, a host refuses a client of such an image or of its clones. `disk clone`, and a restore or a release that would copy from it, refuse too. Each names `image index`,
 and so does `status`. That command now also takes an image that has lost its name, and gives the digest to its clones' records and manifests.
 
-**Test.** `known_issues/older-image-is-unchecked`. In `lost-manifest-loses-digest`, the image whose digest is nowhere must now be refused, and be served once it is indexed.
+**Test.** `regressions/stored/older-image-is-unchecked`. In `lost-manifest-loses-digest`, the image whose digest is nowhere must now be refused, and be served once it is indexed.
 The test of a reader from before the index has moved to the stand-in array, where there can still be one.
 
 **Cost.** Such an image's clones are out of service until it has been read through once. On a mount, the lab's `--index none` makes an index that describes no page.

@@ -9,4 +9,4 @@ A tester found it with the check's `shutdown_amid_moves`, seed 1001, where a gue
 
 **A fix to try.** Post the log of an owner whose clients have long been idle, and make a later write wait for etcd. That would stop an idle guest during a long outage, against P44. It has not been tried.
 
-**Test.** `known_issues/open-connection-needs-reopen`.
+**Test.** `regressions/operating/open-connection-needs-reopen`.

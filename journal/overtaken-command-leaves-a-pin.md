@@ -12,4 +12,4 @@ The pin is made in the bin and renamed out of it, so it can't appear later. A re
 
 **Cost.** One more read from etcd and one more rename for each file that these commands make. An overtaken command that is killed can leave an empty folder.
 
-**Test.** `known_issues/overtaken-command-leaves-a-pin`, which leaves four files without the fix.
+**Test.** `regressions/names/overtaken-command-leaves-a-pin`, which leaves four files without the fix.

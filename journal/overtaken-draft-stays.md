@@ -8,6 +8,6 @@ Found by a tester of the fix.
 
 **Fix.** A draft's name holds its own identity, so deleting the draft always removes that name.
 
-**Test.** `known_issues/overtaken-draft-stays`. It makes the state that the race leaves.
+**Test.** `regressions/names/overtaken-draft-stays`. It makes the state that the race leaves.
 
 **Cost.** One more flush of the folder when a draft without a name or a pin is deleted.

@@ -11,4 +11,4 @@ The new redo log's notes then go bad, and `--volume-only` gives zeros that the d
 
 **Cost.** One copy of the map in each reopen of such a clone.
 
-**Tests.** `known_issues/overtaken-drain-lists-given-up-blocks`, `known_issues/recovery-forgets-held-drain`.
+**Tests.** `known_issues/overtaken-drain-lists-given-up-blocks`, `regressions/without_etcd/recovery-forgets-held-drain`.

@@ -8,7 +8,7 @@ The cache goes by content, so an image or another disk may have the same block, 
 **Fix.** Such a block now stays, in a queue of its own that is evicted before any other, and a primary stays in the directory. It counts as room, so it crowds nothing out, and it is never spilled.
 A use, or another insert, makes it a new block again. A copy that a guest on its host has read as part of an image is not given up at all. No message has changed.
 
-**Tests.** `known_issues/overwrite-drops-shared-block`. In `crates/pool/tests/pool/memory.rs`, `what_one_disk_has_overwritten_…`. In `crates/block/tests/store.rs`, `blocks_that_were_given_up_…` and `any_mix_with_giving_up_…`.
+**Tests.** `regressions/clients/overwrite-drops-shared-block`. In `crates/pool/tests/pool/memory.rs`, `what_one_disk_has_overwritten_…`. In `crates/block/tests/store.rs`, `blocks_that_were_given_up_…` and `any_mix_with_giving_up_…`.
 `a_block_that_its_disk_overwrote_elsewhere_…` demanded the drop. It now takes just that much memory away first, and demands that the same blocks go, leave the directory and are not spilled.
 
 **Cost.** Dead blocks fill memory that was free, within the same limit, and count in `blockpool_kept_bytes`, `blockpool_local_copy_bytes` and the cached bytes of `status`. Their entries stay in the directory.

@@ -11,4 +11,4 @@ and the guest's writes waited until the path was back. That broke P45. Nothing w
 
 **Limits.** A backup's host whose link to the owner is down for 1 s still takes the disk, since it can't tell that from the owner's death.
 
-**Tests.** `known_issues/paused-backup-stops-writes`, and `a_backups_host_that_wakes_…` in `corners/backups.rs`.
+**Tests.** `regressions/clients/paused-backup-stops-writes`, and `a_backups_host_that_wakes_…` in `corners/backups.rs`.

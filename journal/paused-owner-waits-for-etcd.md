@@ -8,4 +8,4 @@
 
 **The fix to try.** A posted log stands in for its host, so the mirror could be used again only once its notice has been taken back for good, and no takeover can have heard of it. No such way has been worked out, and nothing has been tried.
 
-**Test.** `known_issues/paused-owner-waits-for-etcd` is expected to fail.
+**Test.** `regressions/without_etcd/paused-owner-waits-for-etcd` is expected to fail.

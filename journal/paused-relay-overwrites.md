@@ -12,7 +12,7 @@ A newcomer must not stop a guest while etcd is down (P44). So beside a client th
 
 Telling each process from its forks too was rejected, since fio's jobs would close each other. [Guests that share a relay](relayed-ghost-overwrites.md#what-is-left) still pass for one client.
 
-**Test.** `known_issues/paused-relay-overwrites`. In `daemon/clients/tests.rs`, `a_writer_goes_on_until_…` and `a_process_and_its_forks_…`. `a_resumed_writer_drops_…` now has its source reconnect if the TCP client has shown life, and so does the writer in `goodbye-beside-a-writer`.
+**Test.** `regressions/clients/paused-relay-overwrites`. In `daemon/clients/tests.rs`, `a_writer_goes_on_until_…` and `a_process_and_its_forks_…`. `a_resumed_writer_drops_…` now has its source reconnect if the TCP client has shown life, and so does the writer in `goodbye-beside-a-writer`.
 
 **Cost.** Two unrelated programs can no longer write to one disk by turns without reconnecting, although the Unix socket offers multi-conn. On two hosts, or over TCP, they never could. A VM is closed once at its next write
 if a tool has written to its disk, or if its migration within one host is rolled back after the destination has written. A tool that writes beside a busy VM may be closed itself.

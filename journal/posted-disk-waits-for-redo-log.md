@@ -11,4 +11,4 @@ The guest's writes, and even its reads of what is in memory, wait until the redo
 
 **A fix to try.** Answer reads from the closed log once a read of the record shows that its epoch stands, which needs no lease. Writes need a new epoch, since the file must stay true, and so a takeover that keeps the chain it knows.
 
-**Test.** `known_issues/posted-disk-waits-for-redo-log` is expected to fail. With `FAULT=hang` the redo log hangs.
+**Test.** `regressions/without_etcd/posted-disk-waits-for-redo-log` is expected to fail. With `FAULT=hang` the redo log hangs.

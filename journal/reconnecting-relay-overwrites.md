@@ -15,4 +15,4 @@ The host could tell them apart only if the source's write came after the destina
 
 [The operator's guide](../docs/operations.md) says not to let a relay reconnect.
 
-**Test.** `known_issues/reconnecting-relay-overwrites` is expected to fail.
+**Test.** `regressions/clients/reconnecting-relay-overwrites` is expected to fail.

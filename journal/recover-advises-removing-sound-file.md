@@ -11,4 +11,4 @@ Only after that does it show that the folder is a copy. A disk that is restored 
 
 **Cost.** One look at each saved file.
 
-**Test.** `known_issues/recover-advises-removing-sound-file`.
+**Test.** `regressions/without_etcd/recover-advises-removing-sound-file`.

@@ -10,4 +10,4 @@ from a suspicion of the reviews.
 
 **Fix.** A drain waits until [both notes cover it](batch-and-note-lost-silently.md), as a durable flush does. That page has the cost.
 
-**Test.** `known_issues/recover-loses-drained-writes`.
+**Test.** `regressions/without_etcd/recover-loses-drained-writes`.

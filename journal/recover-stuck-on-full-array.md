@@ -6,7 +6,7 @@
 
 **Fix.** `array init` sets 2 MiB aside in a hidden file, and so does each starting daemon that finds it missing and 32 MiB free. `recover` removes that file before it posts anything.
 
-**Test.** `known_issues/recover-on-full-ext4`, which fills a real file system.
+**Test.** `regressions/without_etcd/recover-on-full-ext4`, which fills a real file system.
 
 **Cost.** 2 MiB of the array. A `recover` that refuses has used the file up too, until a daemon next starts.
 
@@ -23,6 +23,6 @@ So while etcd is empty and the array has less than 32 MiB free, `disk delete` ta
 It gives the disk its last head, and removes its other files and its volume. The head and the manifest stay. Removing those too would have lost the name (R33), since there may be no room to record it yet.
 The recovery finds an interrupted delete, and asks for it to be repeated.
 
-**Tests.** `known_issues/recover-stuck-on-full-array`, and `recover-after-making-room`, which goes to the end on a real file system.
+**Tests.** `regressions/without_etcd/recover-stuck-on-full-array`, and `recover-after-making-room`, which goes to the end on a real file system.
 
 **Limits.** If every disk is attached or open, or the array's snapshots keep what is removed, the array must be given more room. Without etcd, nothing notices that a folder has gone back to a time when its disk was closed.

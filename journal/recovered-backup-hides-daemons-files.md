@@ -11,4 +11,4 @@ lacks the writes that the daemons had saved, without a word. From the untouched 
 
 **Cost.** None.
 
-**Test.** `known_issues/recovered-backup-hides-daemons-files`.
+**Test.** `regressions/without_etcd/recovered-backup-hides-daemons-files`.

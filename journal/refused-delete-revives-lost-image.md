@@ -12,4 +12,4 @@ By reading, no pause is needed to get a listed image without a volume: the first
 
 **Cost.** One more write to etcd for each removal of an image, and one more field in a claim, which earlier versions ignore.
 
-**Test.** `known_issues/refused-delete-revives-lost-image`.
+**Test.** `regressions/names/refused-delete-revives-lost-image`.

@@ -24,7 +24,7 @@ Seen through `scripts/nfs-machine`, with Linux 6.1 and its export formatted each
 | ext4 | 3 | 8,192 |
 | Btrfs | 1 | 0 |
 
-No test in CI mounts Btrfs, since the guest has no `mkfs.btrfs`. The trial is tested with shims, in `known_issues/unfit-mount-is-accepted`.
+No test in CI mounts Btrfs, since the guest has no `mkfs.btrfs`. The trial is tested with shims, in `regressions/without_etcd/unfit-mount-is-accepted`.
 
 ## What can't be detected
 

@@ -10,6 +10,6 @@ a relay that holds 2 MiB, and is killed. The third VM's acknowledged and flushed
 
 **Fix** (R10). A connection is also behind while its first write waits for another's goodbye. The wait for an arriving connection had the same gap, so [every wait now counts](relay-overwrites-earlier-connection.md).
 
-**Test.** `known_issues/relay-behind-goodbye-overwrites`.
+**Test.** `regressions/clients/relay-behind-goodbye-overwrites`.
 
 **Cost.** A later connection waits for such a one too, as for any that is behind.

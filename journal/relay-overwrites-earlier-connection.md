@@ -9,7 +9,7 @@ A tester of [the fix for a goodbye](relay-behind-goodbye-overwrites.md) found bo
 **Fix** (R10). It chooses at its first write, which is the moment that P16 speaks of. First writes also go in the order of their coming, whatever they wait for, which replaces the list of waits that counted.
 Whether bytes are stuck in a socket is asked once, when its first write is let go.
 
-**Test.** `known_issues/relay-overwrites-earlier-connection`. In `daemon/clients/tests.rs`, `a_first_write_waits_for_an_earlier_one_…`, and `a_first_write_waits_only_for_…`, which had demanded that a connection
+**Test.** `regressions/clients/relay-overwrites-earlier-connection`. In `daemon/clients/tests.rs`, `a_first_write_waits_for_an_earlier_one_…`, and `a_first_write_waits_only_for_…`, which had demanded that a connection
 opened together with the busy one doesn't wait.
 
 **Cost.** Connections that a client opens together now wait for each other too. Each one's first write waits while another's writes lack room: until that has been idle for 1 s, or has written 16 MiB.

@@ -10,7 +10,7 @@ the dead write replaces that. With the source on another host the connection is 
 **Fix** (R10). When a TCP client arrives, the disk's writers at the Unix socket are suspended, unless they have hung up. The next write of each goes the way of a first one, which supersedes every connection over TCP.
 Those can read on, and are closed when they write.
 
-**Test.** `known_issues/relayed-destination-on-one-host`.
+**Test.** `regressions/clients/relayed-destination-on-one-host`.
 
 **Cost.** Such a destination has to reconnect if its source has written since its handshake. After each TCP handshake, one write of each local writer waits as a first write does, but needs no new count.
 

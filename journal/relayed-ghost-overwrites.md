@@ -11,14 +11,14 @@ or has written 16 MiB more. A relay is taken to hold less than that, so such a c
 
 Closing the older connection was rejected. It would cut off a live client that opens its connections one by one, and a threaded relay has one process for both VMs, so the process doesn't tell them apart.
 
-**Test.** `known_issues/relayed-ghost-overwrites`, and `a_first_write_waits_only_for_…` in `daemon/clients/tests.rs`.
+**Test.** `regressions/clients/relayed-ghost-overwrites`, and `a_first_write_waits_only_for_…` in `daemon/clients/tests.rs`.
 
 **Cost.** A connection that comes while another of its disk is behind waits with its first write: for 1 s if that one falls idle, or else for as long as 16 MiB take to write.
 
 ## What is left
 
 The host doesn't know that a relay holds writes if the relay is paused or slow, if the host has not yet read far enough to run out of room, or if they lie behind reads that wait. It can also hold more than 16 MiB.
-That [no longer matters](paused-relay-overwrites.md) unless the successor passes for the same client. `known_issues/shared-relay-overwrites` is expected to fail.
+That [no longer matters](paused-relay-overwrites.md) unless the successor passes for the same client. `regressions/clients/shared-relay-overwrites` is expected to fail.
 
 No fix can keep both P16 and P17 there. Take one process with connections A and B. A writes, then B writes and is answered, and then A writes the same block.
 

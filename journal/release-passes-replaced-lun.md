@@ -8,6 +8,6 @@ Found by a tester of the fix.
 
 **Fix.** It refuses such a volume if its pin is a description.
 
-**Test.** `known_issues/release-passes-replaced-lun`.
+**Test.** `regressions/names/release-passes-replaced-lun`.
 
 **Cost.** The operator must put the link back, or delete the disk, which leaves the LUN as it is. A link that leads nowhere on the command's machine still passes (R26).

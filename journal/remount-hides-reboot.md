@@ -15,4 +15,4 @@ to write starts none.
 
 **Not covered.** If the old mount hangs and gives no error, the thread waits in it. By reading; it was not tried.
 
-**Test.** `known_issues/remount-hides-reboot`.
+**Test.** `regressions/operating/remount-hides-reboot`.

@@ -11,4 +11,4 @@ Only after that does it point to the guide for such a copy. A disk that is resto
 
 **Cost.** If only the saved files have lost their hidden names, a reopen refuses and points to the guide for a whole copy.
 
-**Test.** `known_issues/reopen-advises-removing-sound-file`.
+**Test.** `regressions/operating/reopen-advises-removing-sound-file`.

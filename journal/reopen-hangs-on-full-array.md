@@ -13,4 +13,4 @@ Redo logs that exist already have no such room, and a second reopen would need r
 Two other ways were weighed, and not built. A reserve in every new redo log would cost each idle clone 1 MiB, and leave existing ones as they are. Owing no batch where the record counts no first write would be wrong
 for a disk whose saved log was copied to peers and then given up, unless the record remembered that.
 
-**Test.** `known_issues/reopen-hangs-on-full-array` is expected to fail.
+**Test.** `regressions/operating/reopen-hangs-on-full-array` is expected to fail.

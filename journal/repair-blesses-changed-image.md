@@ -11,4 +11,4 @@ are served the changed bytes. The old digest is gone from etcd and from the imag
 
 **Cost.** The second reading has by then overwritten blocks of the index. Reads that need those wait until the image is put right and the command is repeated.
 
-**Test.** `known_issues/repair-blesses-changed-image`.
+**Test.** `regressions/names/repair-blesses-changed-image`.

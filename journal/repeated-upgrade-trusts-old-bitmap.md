@@ -11,4 +11,4 @@ then read as the image's content. Without the recovery they are right. By readin
 
 **Cost.** A clone whose name an earlier disk of this version has had shares no cached blocks with its image.
 
-**Test.** `known_issues/repeated-upgrade-trusts-old-bitmap`.
+**Test.** `regressions/stored/repeated-upgrade-trusts-old-bitmap`.

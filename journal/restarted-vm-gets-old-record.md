@@ -18,4 +18,4 @@ and the plain name binds the new process to the old pinned name.
 
 **Limit.** A host that is cut off or paused during the reopen [keeps its reading](cut-off-host-refuses-new-vm.md). A VM that starts there by the plain name before the host reaches etcd again must be started once more.
 
-**Test.** `known_issues/restarted-vm-gets-old-record`.
+**Test.** `regressions/names/restarted-vm-gets-old-record`.

@@ -11,4 +11,4 @@ the first, which the disk never did. Without `noatime` the command refuses: "has
 
 **Cost.** Two calls to the server for each file.
 
-**Test.** `known_issues/restore-misses-change-on-nfs`, in `scripts/nfs-machine`.
+**Test.** `regressions/stored/restore-misses-change-on-nfs`, in `scripts/nfs-machine`.

@@ -10,4 +10,4 @@
 
 **Cost.** The image may be copied twice.
 
-**Test.** `known_issues/restore-reuses-image-name`.
+**Test.** `regressions/stored/restore-reuses-image-name`.

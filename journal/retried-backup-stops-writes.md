@@ -9,4 +9,4 @@ the disk was `recovering`, and the guest's writes waited. That broke P45. Nothin
 
 **Cost.** None.
 
-**Test.** `known_issues/retried-backup-stops-writes`.
+**Test.** `regressions/clients/retried-backup-stops-writes`.

@@ -7,6 +7,6 @@ so it should wait while the array is down (P45). Nothing is lost or wrong. Found
 
 **A fix to try.** A claim that is a duplicate could revive the primary.
 
-**Test.** `known_issues/rewritten-content-loses-its-copy`.
+**Test.** `regressions/clients/rewritten-content-loses-its-copy`.
 
 **Closed** with the redo log. The script [passes on the new store](switch-tests-clients.md).

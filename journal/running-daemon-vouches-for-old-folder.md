@@ -11,6 +11,6 @@ the last daemon's start. It answers even if it knows that this very redo log has
 
 **Fix.** `recover` holds back every LUN with unapplied writes, whoever has answered.
 
-**Test.** `known_issues/running-daemon-vouches-for-old-folder`. `old-saved-log-overwrites-lun` set its scene with a single reopen. It now demands the second, and that the saved writes are there afterwards.
+**Test.** `regressions/without_etcd/running-daemon-vouches-for-old-folder`. `old-saved-log-overwrites-lun` set its scene with a single reopen. It now demands the second, and that the saved writes are there afterwards.
 
 **Cost.** After any loss of etcd, such a LUN needs a second reopen, by name. That used to be so only if all hosts were lost too.

@@ -14,13 +14,13 @@ Between two such programs there are no turns, and nobody waits for one that is b
 
 Letting them write side by side without that step was rejected. A dead one's write to a part of a block can wait for the old content, and land on a resumed source's before the hang-up has been read.
 
-**Test.** `known_issues/second-program-closes-the-first` and `parallel-programs-fail`. In `daemon/clients/tests.rs`, `programs_that_are_no_relays_…`, `a_resumed_program_drops_…` and `a_program_that_is_no_relay_…`.
+**Test.** `regressions/clients/second-program-closes-the-first` and `parallel-programs-fail`. In `daemon/clients/tests.rs`, `programs_that_are_no_relays_…`, `a_resumed_program_drops_…` and `a_program_that_is_no_relay_…`.
 
 **Cost.** Each change of writer takes a few passes over the host's connections, which was not timed. A relay that runs under one of those names is trusted. Emulators were on the list at first, but [they can be relays](exporting-emulator-overwrites.md).
 
 ## What is left
 
-Any other program is still closed, and `known_issues/unknown-program-is-closed` is expected to fail. A program writes, a second one writes, and the first writes again. If the first is a relay whose client has died, P16 forbids
+Any other program is still closed, and `regressions/clients/unknown-program-is-closed` is expected to fail. A program writes, a second one writes, and the first writes again. If the first is a relay whose client has died, P16 forbids
 that last write. If not, P17 demands it. The bytes are the same, so only knowledge of the process can decide.
 
 | Other knowledge | Why not |

@@ -11,6 +11,6 @@ without a stream there is neither a lease for reads (R9) nor a segment for write
 **Fix** (R5). While a disk has a client, the owner proposes that only after etcd has answered a read that began after the peer fell silent. A host that is leaving is released at once, as before (R29).
 If etcd fails after that read, while the peer is still silent, the disk waits for etcd like any that has lost its peer.
 
-**Test.** `known_issues/short-pause-waits-for-etcd`.
+**Test.** `regressions/without_etcd/short-pause-waits-for-etcd`.
 
 **Cost.** One more read of the record for each such disk, which becomes clean that much later.

@@ -9,6 +9,6 @@ The requests were left unread, so the next read met the end of the stream, and t
 
 **Fix.** What a client that has hung up has left is looked at only once the socket is back in place.
 
-**Test.** `known_issues/shutdown-loses-writes`.
+**Test.** `regressions/without_etcd/shutdown-loses-writes`.
 
 **Cost.** None.

@@ -15,5 +15,5 @@ A takeover without the count would not do: the source's connection stays counted
 
 **Fixes to try.** Finish that attempt, with a test whose source reconnects. Or go on asking from the handshake until the first write, and close the connection at any answer. That leaves only a host that is unheard for all the time that it serves the source.
 
-**Test.** `known_issues/silent-source-is-overwritten` is expected to fail. Its first form couldn't set its scene in one run of five: a peer took the disk as the source's host woke, and the source's last write
+**Test.** `regressions/clients/silent-source-is-overwritten` is expected to fail. Its first form couldn't set its scene in one run of five: a peer took the disk as the source's host woke, and the source's last write
 then waited for the paused etcd, as it must. It now waits until that host has the disk again.

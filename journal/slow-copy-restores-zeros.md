@@ -32,4 +32,4 @@ Zeros that an earlier version has written would have no bit either. That would s
 
 **Not tried.** Both trials together: the owner sets bits where it can, and each drain adds the listed blocks that are zeros. It has the costs of both, and still needs the write that clears bits.
 
-**Test.** `known_issues/slow-copy-restores-zeros`.
+**Test.** `regressions/stored/slow-copy-restores-zeros`.

@@ -9,6 +9,6 @@ for 55 s meanwhile. With 100,000 trims, a host of 16 MiB and an array of 50 ms i
 
 **A fix to try.** None has been tried. To serve earlier, an owner would have to read blocks whose entries it doesn't hold. The former owner, which has the memory, could at least log its last writes before it lets go.
 
-**Test.** `known_issues/small-host-applies-before-serving`. It shows the wait, and not the unlogged writes.
+**Test.** `regressions/clients/small-host-applies-before-serving`. It shows the wait, and not the unlogged writes.
 
 **Closed** with the redo log. The script [passes on the new store](switch-tests-clients.md).

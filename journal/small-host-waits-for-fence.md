@@ -12,7 +12,7 @@ took the disk and had logged all within 6 s. Found by a tester of [the fix for f
 It lets that peer serve for 10 s, in which the inherited writes are logged, and then takes the disk back. Only who takes the disk over and when has changed, which the rules allow at any time.
 It asks nobody if the flag *fence first* would stop the peer too, or after five takeovers in a row that didn't end.
 
-**Test.** `known_issues/small-host-waits-for-fence`. In one run the peer had the disk after 4 s, and the guest was served after 15 s.
+**Test.** `regressions/operating/small-host-waits-for-fence`. In one run the peer had the disk after 4 s, and the guest was served after 15 s.
 
 **Cost.** Two more takeovers. If the fence comes just after the peer was asked, the guest waits some 15 s longer than it had to.
 

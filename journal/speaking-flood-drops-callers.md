@@ -6,7 +6,7 @@
 
 **Fix** (R30). A listener remembers the machines that have completed an exchange, which on the hosts' port takes a certificate. While most callers are from other machines, only those give way.
 
-**Test.** `known_issues/wide-flood-drops-known-callers`.
+**Test.** `regressions/clients/wide-flood-drops-known-callers`.
 
 **Cost.** Up to 65,536 addresses for each listener.
 

@@ -14,4 +14,4 @@ A review suspected it, and a tester of the recovery reproduced it.
 
 **Cost.** One more listing in `recover`.
 
-**Test.** `known_issues/stale-saved-file-beats-mirror`, and `an_outdated_owners_log_counts_…` in `log/src/safety/saved`.
+**Test.** `regressions/without_etcd/stale-saved-file-beats-mirror`, and `an_outdated_owners_log_counts_…` in `log/src/safety/saved`.

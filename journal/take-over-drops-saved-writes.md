@@ -11,4 +11,4 @@ deletes the saved files, and `disk adopt` succeeds without a word and without th
 
 **Cost.** `--take-over` is refused for such an array.
 
-**Test.** `known_issues/take-over-drops-saved-writes`.
+**Test.** `regressions/without_etcd/take-over-drops-saved-writes`.

@@ -11,4 +11,4 @@
 
 **Cost.** `--take-over` is also refused if the redo log is a leftover, and the daemon has crashed.
 
-**Test.** `known_issues/take-over-ends-daemons-with-writes`.
+**Test.** `regressions/without_etcd/take-over-ends-daemons-with-writes`.

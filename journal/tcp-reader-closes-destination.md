@@ -9,4 +9,4 @@ connection is closed. With the backup at the Unix socket it succeeds, as it did 
 
 **A fix to try.** A writer that has not been displaced supersedes only connections over TCP when it goes on. It has not been tried. The fix that caused this stays, since its bug overwrote flushed writes.
 
-**Test.** `known_issues/tcp-reader-closes-destination`.
+**Test.** `regressions/clients/tcp-reader-closes-destination`.

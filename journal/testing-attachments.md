@@ -27,14 +27,14 @@ A VM ran on a host as `DISK@NAME`, migrated away, and migrated back. etcd was aw
 The connection was bound to that for good. After the handover the guest got `EPERM` for every read and write, and its source was gone.
 
 An ordinary attach leaves the new record with its host, but `attach --incoming` asked the owner. It now asks the destination's host, like every change that adds a token. So it fails if that daemon isn't running, where it used to succeed.
-The other option was to accept no name without etcd. Then a running VM couldn't reconnect while etcd is down. Test: `known_issues/returning-vm-gets-old-token`.
+The other option was to accept no name without etcd. Then a running VM couldn't reconnect while etcd is down. Test: `regressions/clients/returning-vm-gets-old-token`.
 
 ### A detach passed a leaving peer
 
 The owner was cut off from etcd, and went on with its peer. That peer was the only member, and had been told to stop. The command found no log lost, since the peer was a member, and no host to ask, since it was leaving.
 It took that for "no host is running", and swapped the record itself. The revoked token's next write was acknowledged, and kept. By the code, the same happens if the last members' leases end between the command's two looks at them.
 
-The command now swaps the record for want of a host only if the record needs no host's memory. Otherwise it waits. Test: `known_issues/detach-passes-leaving-peer`.
+The command now swaps the record for want of a host only if the record needs no host's memory. Otherwise it waits. Test: `regressions/operating/detach-passes-leaving-peer`.
 
 ### A stale snapshot of memory is restored
 
@@ -42,7 +42,7 @@ A snapshot of a VM's memory alone has the same token as a save would. So when a 
 By the code, so it did if the disk had an incoming token at the stop, or libvirt didn't know the reason for the stop.
 
 Repeating the replacement would keep a disk attached that can't be served, since an attach needs a serving host. The missing fact was whether a detach follows a save. The change `Retire` is a detach that doesn't: it spoils `last_writer` in the same swap,
-is repeated like any detach, and has replaced the second attach. For the tokens it is a detach, so A6 and its model stand. Clearing `last_writer` would have made the disk look as if it had just been reopened. Test: `known_issues/stale-memory-is-restored`.
+is repeated like any detach, and has replaced the second attach. For the tokens it is a detach, so A6 and its model stand. Clearing `last_writer` would have made the disk look as if it had just been reopened. Test: `regressions/operating/stale-memory-is-restored`.
 
 ## Random runs
 

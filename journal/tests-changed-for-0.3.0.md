@@ -29,7 +29,7 @@ New tests, and changes that only fill in a new field, are left out.
 | `a_session_that_was_opened_while_the_marker_changed_…` | An error no longer counts as an open session | As strict |
 | `failed-commands-take-effect` | `durable-flush on` must succeed before the fence | As strict. `unfenced.rs` still has a switch that fails |
 | `stale-memory-is-restored` | `prepare` gets the XML that `restore` gave | As strict. It demands the same refusal |
-| `known_issues/lab.sh` | `log_shim` lets writes to `.given-up/` pass | As strict. It is there to fault logging, and it held the reopen's new copy |
+| `support/lab.sh` | `log_shim` lets writes to `.given-up/` pass | As strict. It is there to fault logging, and it held the reopen's new copy |
 | `known_issues/main.rs` | The README has the list, and a row may be ignored | As strict. No older script is ignored |
 | `interrupted_commands` | Three new commands are exempt, and `/blockpool/counted/` is not counted | As strict. They read or detach, and hosts write those keys |
 | `a_last_host_that_hangs_…`, `the_rest_of_an_adopted_volume_…` | No longer expected to fail | Stricter |

@@ -13,4 +13,4 @@ By the code, `disk delete` of another disk does the same, and so it goes for a d
 
 **Cost.** While spent files exist, those commands read their disks' redo logs, for up to 10 s. If that is not enough, the files stay until the next drain of all disks.
 
-**Test.** `known_issues/tidy-removes-backups-saved-file`.
+**Test.** `regressions/without_etcd/tidy-removes-backups-saved-file`.

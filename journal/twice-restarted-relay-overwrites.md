@@ -7,7 +7,7 @@ and flushed write read back as a dead one's data (P16, P4). The relay was not pa
 
 **Fix** (R10). A connection is also behind while its first write waits for a predecessor.
 
-**Test.** `known_issues/twice-restarted-relay-overwrites`.
+**Test.** `regressions/clients/twice-restarted-relay-overwrites`.
 
 **Cost.** Connections that come one by one to a busy disk, and write at once, wait for each other in turn: 1 s each, or 16 MiB of writes. Four took 3.4 s, against 0.3.
 At first [that never ended](first-writes-queue-without-end.md), even on an idle disk.

@@ -10,6 +10,6 @@ refused. Found by a tester of the operator's tools, from a suspicion of the revi
 
 **Fix.** A daemon goes on only if a call has arrived at its own port meanwhile, and its own call was hung up on. Otherwise it ends with an error, and the service's restart tries again.
 
-**Test.** `known_issues/twin-takes-live-name`.
+**Test.** `regressions/without_etcd/twin-takes-live-name`.
 
 **Cost.** A daemon whose `listen` is not its advertised address starts again only once that address leads to it, also from its own machine.

@@ -8,6 +8,6 @@ Found by a tester of the operator's tools.
 
 **Fix.** A run that has lost its draft looks in etcd for a later one. If there is one, it stops, and says that another command has taken the release over.
 
-**Test.** `known_issues/two-releases-never-end`. The finder's script let the two race for 20 s, and showed the bug in three runs of four. This one pauses each in its copy, so that the order is certain.
+**Test.** `regressions/names/two-releases-never-end`. The finder's script let the two race for 20 s, and showed the bug in three runs of four. This one pauses each in its copy, so that the order is certain.
 
 **Cost.** If the later run is interrupted too, the release must be run once more.

@@ -25,7 +25,7 @@ Nothing has to clear the field, and it takes no swap of its own.
 
 Two other ways were not taken. The writer's sealed page would pass the debt on only in a handover. And if every takeover owed a batch whose chain ends below the writer's epoch, each move of a disk that is only read would write to the array.
 
-**Tests.** `known_issues/unanswered-write-returns-after-a-move`, and `nor_does_it_if_the_disk_changes_hands_before_the_array_takes_a_batch` in `corners/lost_etcd.rs`, which plays one move, three moves and a crash.
+**Tests.** `regressions/without_etcd/unanswered-write-returns-after-a-move`, and `nor_does_it_if_the_disk_changes_hands_before_the_array_takes_a_batch` in `corners/lost_etcd.rs`, which plays one move, three moves and a crash.
 
 **Cost.** One more field in the record. While the array refuses the batch, the disk can't be drained or become clean on any host, where a move used to free it.
 

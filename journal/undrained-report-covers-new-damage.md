@@ -13,7 +13,7 @@
 
 The logged mark was not made part of the note. It moves while a guest writes beside a bad block, and doesn't move if nothing is written.
 
-**Tests.** `known_issues/undrained-report-covers-new-damage` for a takeover, and `owners-report-covers-new-damage` for an owner that stays.
+**Tests.** `regressions/operating/undrained-report-covers-new-damage` for a takeover, and `owners-report-covers-new-damage` for an owner that stays.
 
 **Cost.** If a damaged disk changes its owner between the report and the reopen, the reopen reports it again and must be repeated. A host takes a snapshot of its status four times a second while it has such a disk.
 

@@ -11,7 +11,7 @@ A review of [the fix for indexed images](changed-image-served.md) found it. Anot
 - Each clone's manifest has its image's digest. A clone that `recover` or `disk restore` can bring back therefore has it too. For older manifests `recover` [falls back on the index](older-clone-loses-digest.md), and fails if it can't read that.
 - If the index is lost along with the image's manifest, reads of the image's blocks wait. A release checks the image against the digest without the index, and so is the way out.
 
-**Tests.** `known_issues/unindexed-image-changes` plays both cases and the way out. Tests of images that are indexed late make them as the lab does, or take the digest out of their manifests.
+**Tests.** `regressions/names/unindexed-image-changes` plays both cases and the way out. Tests of images that are indexed late make them as the lab does, or take the digest out of their manifests.
 
 **Cost.** Adopting an image always reads it once. A disk's manifest has a new field, and those without it stay readable.
 

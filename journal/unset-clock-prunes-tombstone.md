@@ -6,7 +6,7 @@
 
 **Fix** (R22). Old tombstones go only if every host that is not forgotten answers, and none holds anything of those disks.
 
-**Test.** `known_issues/unset-clock-prunes-tombstone`, which also checks that the tombstone goes afterwards.
+**Test.** `regressions/without_etcd/unset-clock-prunes-tombstone`, which also checks that the tombstone goes afterwards.
 
 **Cost.** A removal that finds old tombstones asks every host for its status. While a host is down and not forgotten, tombstones stay in etcd.
 

@@ -15,4 +15,4 @@ as for any rival, up to 32 s (R7).
 **Cost.** Such a disk is applied up to 20 s after the fence. Until then it has no owner, so `status` shows it as `dirty` without naming the fence. The daemon's log does, and so does a drain.
 A disk that has segments, as after a shutdown without etcd, is taken over as before, and keeps a segment until the fence.
 
-**Tests.** `known_issues/unused-disk-comes-to-need-a-reopen` and `unused-disk-is-applied-after-the-fence`.
+**Tests.** `regressions/operating/unused-disk-comes-to-need-a-reopen` and `unused-disk-is-applied-after-the-fence`.

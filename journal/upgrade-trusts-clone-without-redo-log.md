@@ -11,7 +11,7 @@ and its drained writes read as the image's content. Found by a tester of that fi
 
 **Cost.** Such a clone shares no cached blocks with its image. Nor does one whose `upgrade` was interrupted, if etcd was lost before it was repeated.
 
-**What is left.** Nothing shows the clone's past if its hidden name is gone as well as its manifest, its redo log and etcd: `known_issues/upgrade-trusts-clone-without-a-past`.
+**What is left.** Nothing shows the clone's past if its hidden name is gone as well as its manifest, its redo log and etcd: `regressions/stored/upgrade-trusts-clone-without-a-past`.
 An untried fix is to use no bitmap in a cluster that `recover` has made. The file that a replaced marker leaves can't show that, since `array init` replaces markers too.
 
 **Test.** `known_issues/upgrade-trusts-clone-without-redo-log`.

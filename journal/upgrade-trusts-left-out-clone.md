@@ -11,4 +11,4 @@ read as the image's content. Found by a tester of [the earlier fix](repeated-upg
 
 **Cost.** One more listing for each disk. Such a clone shares no cached blocks with its image.
 
-**Test.** `known_issues/upgrade-trusts-left-out-clone`.
+**Test.** `regressions/stored/upgrade-trusts-left-out-clone`.

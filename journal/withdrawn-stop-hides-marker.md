@@ -11,4 +11,4 @@ Nothing is lost. A review of [the earlier fix](lost-marker-stops-recover.md) sus
 
 **Cost.** None.
 
-**Test.** `known_issues/withdrawn-stop-hides-marker`.
+**Test.** `regressions/without_etcd/withdrawn-stop-hides-marker`.

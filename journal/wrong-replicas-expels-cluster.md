@@ -9,7 +9,7 @@ A host wishes only when its last daemon is known to have ended, and the next tha
 
 The first fix called the other hosts to see that they had stopped. That left `mistaken-n-starts-first`: a host whose own setting was wrong still set N if it was the first to start after all had stopped.
 
-**Tests.** `starting::n_is_changed_only_once_every_host_has_been_started_with_the_new_one`, and `known_issues/mistaken-n-starts-first`. The former used to require that one host alone changes N, which was this bug.
+**Tests.** `starting::n_is_changed_only_once_every_host_has_been_started_with_the_new_one`, and `regressions/without_etcd/mistaken-n-starts-first`. The former used to require that one host alone changes N, which was this bug.
 
 **Cost.** To change N, hosts that are switched off must be forgotten first, and all but the last host are refused once. Their units start them again. A host's entry has a new optional field.
 

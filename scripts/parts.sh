@@ -16,7 +16,7 @@ end_parts() {
     wait
     [ -e "$logs/failed" ] || return 0
     # The end may be all that is kept of a long output.
-    (cd "$logs" && xargs grep -ahA 12 'panicked at' <failed | cut -c -300 | tail -n 80) >&2 || true
+    (cd "$logs" && xargs grep -ahEA 12 'panicked at|^---- ' <failed | cut -c -300 | tail -n 80) >&2 || true
     echo "These parts have failed: $(paste -sd ' ' "$logs/failed")" >&2
     exit 1
 }

@@ -8,6 +8,6 @@ Found by a model, as the tester of a site's set-up.
 
 **Fix.** `ca revoke --certificate` looks which certificate the host shows in a handshake. It goes ahead if that is another one of the same name. Nothing new is stored.
 
-**Test.** `crates/lab/tests/known_issues/abandoned-hosts-key-cannot-be-revoked`.
+**Test.** `crates/lab/tests/regressions/site/abandoned-hosts-key-cannot-be-revoked`.
 
 **Cost.** It needs a copy of the lost certificate, and still refuses while the new host is silent.

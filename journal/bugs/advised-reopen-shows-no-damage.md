@@ -4,5 +4,5 @@
 - **How it showed.** A plain disk's drain failed, and advised a reopen. That showed no damage.
 - **Cause.** The quick test read only the batches since the last checkpoint.
 - **Fix.** For a plain disk it reads all blocks that await write-back. The reopen then says that they stay unreadable until they are written again.
-- **Test.** `crates/lab/tests/known_issues/advised-reopen-shows-no-damage`.
+- **Test.** `crates/lab/tests/regressions/repairs/advised-reopen-shows-no-damage`.
 - **Cost.** A reopen of a plain disk reads its backlog. Not measured.

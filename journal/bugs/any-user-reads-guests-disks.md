@@ -8,6 +8,6 @@ Found by a model, as tester clients.
 
 **Fix.** Disks' folders are made without access for others. Each daemon that starts also takes that from `_blockpool-disks`, `.blockpool` and `.sessions`, which covers what earlier versions have made.
 
-**Test.** [The script](../../crates/lab/tests/known_issues/any-user-reads-guests-disks).
+**Test.** [The script](../../crates/lab/tests/regressions/lone_bugs/any-user-reads-guests-disks).
 
 **Cost.** Tools that back the array up must run as root or in the folders' group.

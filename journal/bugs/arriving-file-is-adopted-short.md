@@ -8,6 +8,6 @@
 
 **Fix.** The copy fails if the file's length or time of last write changes, [as an import does](arriving-file-is-imported-short.md).
 
-**Test.** The script [arriving-file-is-adopted-short](../../crates/lab/tests/known_issues/arriving-file-is-adopted-short).
+**Test.** The script [arriving-file-is-adopted-short](../../crates/lab/tests/regressions/lone_bugs/arriving-file-is-adopted-short).
 
 **Cost.** Two `statx` calls.

@@ -8,6 +8,6 @@
 
 **Fix.** The file's length and time of last write must be the same after the import as before it. `image adopt` compares them around its indexing. A writer that is stalled for the whole import still can't be told from one that has ended.
 
-**Test.** The script [arriving-file-is-imported-short](../../crates/lab/tests/known_issues/arriving-file-is-imported-short).
+**Test.** The script [arriving-file-is-imported-short](../../crates/lab/tests/regressions/proofs/arriving-file-is-imported-short).
 
 **Cost.** Two `statx` calls.

@@ -8,6 +8,6 @@
 
 **Fix.** Before a host serves a snapshot by its plain name, it notes that name on the array. `disk snapshot` gives such a name again only with `--reuse-name`. Asking the hosts for readers was rejected, since a reader may be without a connection for hours. Refusing every used name would break jobs that never read by it. Proxmox's snapshots are not refused, since it has no such option, and a note that a full array can't take is left out.
 
-**Test.** The script [backup-reconnects-to-later-snapshot](../../crates/lab/tests/known_issues/backup-reconnects-to-later-snapshot).
+**Test.** The script [backup-reconnects-to-later-snapshot](../../crates/lab/tests/regressions/proofs/backup-reconnects-to-later-snapshot).
 
 **Cost.** An empty file on the array for each name by which a snapshot was read, and a flush at each such handshake. Pinned names cost nothing.

@@ -11,4 +11,4 @@ Calling it damaged would have needed no new entry, but would lose the data of a 
 
 **Cost.** A new kind of entry in the map. Such a block stays unchecked until it is written, and `disk check` counts it. A restore or a reopen takes it as it finds it.
 
-**Test.** `known_issues/bad-sector-stops-fingerprints`, and `the_rest_of_an_adopted_volume_gets_fingerprints_despite_a_bad_sector`.
+**Test.** `regressions/fingerprints/bad-sector-stops-fingerprints`, and `the_rest_of_an_adopted_volume_gets_fingerprints_despite_a_bad_sector`.

@@ -8,6 +8,6 @@
 
 **Fix.** It reads every block of the index, and names that file if one is bad.
 
-**Test.** The script [check-misses-lost-image-index](../../crates/lab/tests/known_issues/check-misses-lost-image-index).
+**Test.** The script [check-misses-lost-image-index](../../crates/lab/tests/regressions/proofs/check-misses-lost-image-index).
 
 **Cost.** Up to 0.8% more reading.

@@ -11,4 +11,4 @@ Deleting the segments first was rejected: the position that counts would name fi
 
 **Cost.** 2 MiB. It is still open where the filler takes that room first, where a snapshot of the array keeps it, or where no segment is nearly dead: `cleaning_frees_space_…` in `crates/disk/tests/hosts/known_limits.rs`.
 
-**Test.** `known_issues/cleaner-has-no-room`. Its first version had all data in one segment, which 2 MiB can't clean. It passed now and then only because the guest's batch took the spare room. It now looks at the folder's size.
+**Test.** `regressions/upkeep/cleaner-has-no-room`. Its first version had all data in one segment, which 2 MiB can't clean. It passed now and then only because the guest's batch took the spare room. It now looks at the folder's size.

@@ -8,6 +8,6 @@
 
 **Fix.** blockpool reads the tables, and unpacks each cluster that reaches beyond the file's end from the bytes that are there. Comparing lengths would not do: they are rounded up to sectors, and older files are not padded.
 
-**Test.** The script [cut-compressed-qcow2-is-imported](../../crates/lab/tests/known_issues/cut-compressed-qcow2-is-imported), and `unpacking::a_compressed_qcow2_that_lacks_a_few_bytes_is_refused`.
+**Test.** The script [cut-compressed-qcow2-is-imported](../../crates/lab/tests/regressions/proofs/cut-compressed-qcow2-is-imported), and `unpacking::a_compressed_qcow2_that_lacks_a_few_bytes_is_refused`.
 
 **Cost.** The tables are read once more. Not measured.

@@ -8,6 +8,6 @@ Found by a model, as tester core.
 
 **Fix.** It refuses while the attachment's host is silent, and unless one holder answers or is known to have ended. See [who uses a disk](../who-uses-a-disk.md).
 
-**Test.** [The script](../../crates/lab/tests/known_issues/cut-off-pair-serves-deleted-disk).
+**Test.** [The script](../../crates/lab/tests/regressions/in_use/cut-off-pair-serves-deleted-disk).
 
 **Cost.** A disk whose holders have all died is deleted only once one is back or reported off.

@@ -8,6 +8,6 @@ Found by a model, as tester managers.
 
 **Fix.** It is also before `pve-guests` and `pve-ha-lrm`. No real Proxmox node was used.
 
-**Test.** [The script](../../crates/lab/tests/known_issues/daemon-stops-before-proxmox-guests), and in CI `package::the_daemon_outlasts_every_managers_guests`.
+**Test.** [The script](../../crates/lab/tests/regressions/libvirt/daemon-stops-before-proxmox-guests), and in CI `package::the_daemon_outlasts_every_managers_guests`.
 
 **Cost.** At boot those units wait for the daemon's.

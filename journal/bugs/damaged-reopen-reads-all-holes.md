@@ -10,4 +10,4 @@
 
 **Cost.** None is known. On NFS 3 and on LUNs everything is still read, and so is an adopted volume that is being fingerprinted.
 
-**Test.** `known_issues/damaged-reopen-reads-all-holes`.
+**Test.** `regressions/fingerprints/damaged-reopen-reads-all-holes`.

@@ -11,4 +11,4 @@ After a failure an awaited checkpoint comes first, and a pass that has only bad 
 
 **Cost.** While the bad block is there, each write also waits for one failing job. Not measured. A migration's destination that repeats bytes before its handover still waits for all blocks.
 
-**Test.** `known_issues/damaged-segment-hangs-write-through-guest`.
+**Test.** `regressions/upkeep/damaged-segment-hangs-write-through-guest`.

@@ -8,6 +8,6 @@ Found by a model, as tester managers.
 
 **Fix.** It also reads the daemon's notes. If another process holds the token, a background process ends that once it is unused.
 
-**Test.** [The script](../../crates/lab/tests/known_issues/deactivation-on-target-strands-vm).
+**Test.** [The script](../../crates/lab/tests/regressions/in_use/deactivation-on-target-strands-vm).
 
 **Cost.** A failed target's token ends up to a second after its QEMU, and no longer before.

@@ -8,6 +8,6 @@ Found by a model, as tester plain.
 
 **Fix.** It takes that lock before the last head, also without etcd, and refuses if a QEMU reads or writes the file.
 
-**Test.** [The script](../../crates/lab/tests/known_issues/delete-empties-volume-of-running-qemu).
+**Test.** [The script](../../crates/lab/tests/regressions/in_use/delete-empties-volume-of-running-qemu).
 
 **Cost.** One open of the volume for each delete of a plain disk.

@@ -8,6 +8,6 @@ Found by a model, as tester flakes.
 
 **Fix.** It asks the daemons that are signed in on the array, and refuses if one knows a later head. A silent one needs `--force`.
 
-**Test.** [The script](../../crates/lab/tests/known_issues/delete-without-etcd-takes-running-disk).
+**Test.** [The script](../../crates/lab/tests/regressions/in_use/delete-without-etcd-takes-running-disk).
 
 **Cost.** After a power cut that has also cost etcd, making room needs `--force`.

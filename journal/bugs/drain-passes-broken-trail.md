@@ -8,6 +8,6 @@
 
 **Fix.** A drain reads them all. If an earlier one is lost, the owner writes a checkpoint from its memory, and the drain waits for that. A durable flush had [the same gap](durable-flush-passes-broken-trail.md).
 
-**Test.** The script [drain-passes-broken-trail](../../crates/lab/tests/known_issues/drain-passes-broken-trail).
+**Test.** The script [drain-passes-broken-trail](../../crates/lab/tests/regressions/proofs/drain-passes-broken-trail).
 
 **Cost.** Up to 32 more small reads for each drained disk, side by side. Not measured.

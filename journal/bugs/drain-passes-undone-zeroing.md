@@ -11,4 +11,4 @@ The map can't tell which block had data, since a merge drops the older entry.
 
 **Cost.** Up to six more ops for a group with zeros. Only the 64 KiB after a range's first hole are searched, so on storage that shows no holes a range may get no sample.
 
-**Test.** `known_issues/drain-passes-undone-zeroing`.
+**Test.** `regressions/fingerprints/drain-passes-undone-zeroing`.

@@ -8,6 +8,6 @@
 
 **Fix.** It confirms the folder and the samples, by the same function as a host.
 
-**Test.** The script [drain-without-hosts-passes-old-volume](../../crates/lab/tests/known_issues/drain-without-hosts-passes-old-volume).
+**Test.** The script [drain-without-hosts-passes-old-volume](../../crates/lab/tests/regressions/proofs/drain-without-hosts-passes-old-volume).
 
 **Cost.** Up to 64 reads for each disk.

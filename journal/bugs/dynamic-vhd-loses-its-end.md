@@ -8,6 +8,6 @@
 
 **Fix.** blockpool tells qemu-img to use the size in bytes, except for the two creators whose guests saw the geometry.
 
-**Test.** The script [dynamic-vhd-loses-its-end](../../crates/lab/tests/known_issues/dynamic-vhd-loses-its-end), and `unpacking::a_vhds_size_doesnt_depend_on_the_version_of_qemu_img`.
+**Test.** The script [dynamic-vhd-loses-its-end](../../crates/lab/tests/regressions/proofs/dynamic-vhd-loses-its-end), and `unpacking::a_vhds_size_doesnt_depend_on_the_version_of_qemu_img`.
 
 **Cost.** None.

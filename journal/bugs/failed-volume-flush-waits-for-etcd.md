@@ -12,7 +12,7 @@
 
 **Cost.** None is known.
 
-**Test.** `known_issues/failed-volume-flush-waits-for-etcd`.
+**Test.** `regressions/without_etcd/failed-volume-flush-waits-for-etcd`.
 
 ## Again, with the new store
 

@@ -8,6 +8,6 @@
 
 **Fix.** A last sector that is the footer for just the bytes before it is dropped by an import, and refused by an adoption.
 
-**Test.** The script [fixed-vhd-is-imported-with-footer](../../crates/lab/tests/known_issues/fixed-vhd-is-imported-with-footer).
+**Test.** The script [fixed-vhd-is-imported-with-footer](../../crates/lab/tests/regressions/proofs/fixed-vhd-is-imported-with-footer).
 
 **Cost.** A fixed VHD now goes through a temporary file.

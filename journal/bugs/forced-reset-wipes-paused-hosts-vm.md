@@ -8,6 +8,6 @@ Found by a model, as tester caveats.
 
 **Fix.** It now means only the first. See [who uses a disk](../who-uses-a-disk.md).
 
-**Test.** [The script](../../crates/lab/tests/known_issues/forced-reset-wipes-paused-hosts-vm).
+**Test.** [The script](../../crates/lab/tests/regressions/in_use/forced-reset-wipes-paused-hosts-vm).
 
 **Cost.** A dead host must be reported off before its desktops are reset by force.

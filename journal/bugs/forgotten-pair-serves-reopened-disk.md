@@ -8,6 +8,6 @@ Found by a model, as tester flakes.
 
 **Fix.** A forgotten holder is called through the array. If it answers there, or the call can't be made, it counts as only silent. A pair that reaches neither the others nor the array [can't be forgotten without a fence](forgotten-pair-without-array-serves-on.md).
 
-**Test.** [The script](../../crates/lab/tests/known_issues/forgotten-pair-serves-reopened-disk).
+**Test.** [The script](../../crates/lab/tests/regressions/in_use/forgotten-pair-serves-reopened-disk).
 
 **Cost.** 12 s, once for each command, unless the host is reported off.

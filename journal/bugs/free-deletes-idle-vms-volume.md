@@ -8,6 +8,6 @@ Found by a model, as tester managers.
 
 **Fix.** Hosts note their clients' processes in files that outlive the daemon. See [who uses a disk](../who-uses-a-disk.md).
 
-**Test.** [The script](../../crates/lab/tests/known_issues/free-deletes-idle-vms-volume).
+**Test.** [The script](../../crates/lab/tests/regressions/in_use/free-deletes-idle-vms-volume).
 
 **Cost.** One small file for each client; not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** Where the machine may be a VM, each read needs every peer to say, after the read came, that its log is unsealed. If one is silent for 250 ms, or there is none, the head is looked up instead. Bare metal keeps the lease, and so do the lab's measuring scenarios.
 
-**Test.** The script [frozen-host-serves-old-read](../../crates/lab/tests/known_issues/frozen-host-serves-old-read).
+**Test.** The script [frozen-host-serves-old-read](../../crates/lab/tests/regressions/proofs/frozen-host-serves-old-read).
 
 **Cost.** In a VM, a round trip for each read of a disk. Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** The overlay must hold as many bytes as the bitmap calls changed, and pass `qemu-img check` after it is flushed. Comparing it with the snapshot would prove more, but would read the whole disk for each backup.
 
-**Test.** The script [full-destination-empties-incremental](../../crates/lab/tests/known_issues/full-destination-empties-incremental).
+**Test.** The script [full-destination-empties-incremental](../../crates/lab/tests/regressions/proofs/full-destination-empties-incremental).
 
 **Cost.** Two readings of the overlay's tables.

@@ -10,4 +10,4 @@
 
 **Cost.** A check reads that part, where it is no hole.
 
-**Test.** `known_issues/grown-clones-volume-is-unchecked`.
+**Test.** `regressions/fingerprints/grown-clones-volume-is-unchecked`.

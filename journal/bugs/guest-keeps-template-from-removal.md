@@ -8,6 +8,6 @@ Found by a model, as tester managers.
 
 **Fix.** The plug-in leaves Proxmox's volumes out of it. Every search passes over a disk that is deleted meanwhile.
 
-**Test.** [The script](../../crates/lab/tests/known_issues/guest-keeps-template-from-removal).
+**Test.** [The script](../../crates/lab/tests/regressions/proxmox/guest-keeps-template-from-removal).
 
 **Cost.** None known.

@@ -8,6 +8,6 @@
 
 **Fix.** They make a raw file under another name, rename it, and adopt it. Each step can be repeated.
 
-**Test.** The script [half-restored-backup-is-called-finished](../../crates/lab/tests/known_issues/half-restored-backup-is-called-finished). It now cuts the copy itself off, and demands that the second run finishes.
+**Test.** The script [half-restored-backup-is-called-finished](../../crates/lab/tests/regressions/proofs/half-restored-backup-is-called-finished). It now cuts the copy itself off, and demands that the second run finishes.
 
 **Cost.** The data is copied twice, and needs twice its room until the raw file is deleted.

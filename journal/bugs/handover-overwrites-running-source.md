@@ -8,6 +8,6 @@ Found by a model, as tester caveats.
 
 **Fix.** A host keeps the arrival of each export's last write. If that is over 2 s later than the oldest waiting write, `status` advises only the detach, and `handover --to` is refused. A source whose daemon has restarted or is silent shows nothing.
 
-**Test.** [The script](../../crates/lab/tests/known_issues/handover-overwrites-running-source).
+**Test.** [The script](../../crates/lab/tests/regressions/lone_bugs/handover-overwrites-running-source).
 
 **Cost.** One relaxed store for each write; not measured.

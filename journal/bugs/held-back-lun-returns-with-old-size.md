@@ -8,6 +8,6 @@
 
 **Fix.** The record follows the folder, as in a first recovery.
 
-**Test.** The script [held-back-lun-returns-with-old-size](../../crates/lab/tests/known_issues/held-back-lun-returns-with-old-size).
+**Test.** The script [held-back-lun-returns-with-old-size](../../crates/lab/tests/regressions/lone_bugs/held-back-lun-returns-with-old-size).
 
 **Cost.** The folder is read.

@@ -11,4 +11,4 @@ A disk that can have no such garbage keeps its head. Cleaning also stays due whi
 
 **Cost.** One op in 10 s for each host. On a nearly full array, two looks at each closed disk and the cleaning itself. Disks are taken in a random order, and not by their garbage.
 
-**Test.** `known_issues/idle-disks-garbage-keeps-array-full`, and `an_idle_disk_gives_up_its_slack_…` in `crates/disk/tests/hosts/full.rs`.
+**Test.** `regressions/lone_bugs/idle-disks-garbage-keeps-array-full`, and `an_idle_disk_gives_up_its_slack_…` in `crates/disk/tests/hosts/full.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** One checkpoint and one reading of the map after a large trim, also one of empty space.
 
-**Test.** `known_issues/idle-vm-never-frees-trimmed-space`, and `what_a_guest_has_trimmed_is_freed_while_it_stays_idle` in `crates/disk/tests/hosts/full.rs`.
+**Test.** `regressions/lone_bugs/idle-vm-never-frees-trimmed-space`, and `what_a_guest_has_trimmed_is_freed_while_it_stays_idle` in `crates/disk/tests/hosts/full.rs`.

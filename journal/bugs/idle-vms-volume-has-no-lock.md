@@ -8,6 +8,6 @@ Found by a model, as tester plain.
 
 **Fix.** A host also holds it for a noted process that has yet to reconnect, until that or its token ends. Nothing holds it while the daemon itself is down. See [who uses a disk](../who-uses-a-disk.md).
 
-**Test.** [The script](../../crates/lab/tests/known_issues/idle-vms-volume-has-no-lock).
+**Test.** [The script](../../crates/lab/tests/regressions/in_use/idle-vms-volume-has-no-lock).
 
 **Cost.** One read of etcd a second for each such plain disk.

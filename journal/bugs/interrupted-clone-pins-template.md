@@ -8,6 +8,6 @@ Found by a model, as tester managers.
 
 **Fix.** The next allocation for that VM settles such a claim, and so does the removal of its template.
 
-**Test.** [The script](../../crates/lab/tests/known_issues/interrupted-clone-pins-template).
+**Test.** [The script](../../crates/lab/tests/regressions/lone_bugs/interrupted-clone-pins-template).
 
 **Cost.** Freeing a template makes a clone of it that is under way begin again, or fail.

@@ -10,4 +10,4 @@
 
 **Cost.** None. Until one of those comes, the volume keeps its room, and `status` shows the command that frees it.
 
-**Test.** `known_issues/interrupted-free-pins-template`.
+**Test.** `regressions/proxmox/interrupted-free-pins-template`.

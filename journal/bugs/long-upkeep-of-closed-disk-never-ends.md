@@ -11,4 +11,4 @@ A closed disk's write-back commits every 30 s.
 
 **Cost.** More commits, and the map is read twice for each round. That is at most as much as the round copies. Not measured.
 
-**Test.** `known_issues/long-upkeep-of-closed-disk-never-ends`, which is too long for CI, and `a_disk_is_cleaned_although_no_owner_stays_…` in `crates/store/tests/store/bounds.rs`.
+**Test.** `regressions/upkeep/long-upkeep-of-closed-disk-never-ends`, which is too long for CI, and `a_disk_is_cleaned_although_no_owner_stays_…` in `crates/store/tests/store/bounds.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** A young owner allocates a range that is too large for the array in part, up to the room that is kept free.
 
-**Test.** `known_issues/long-zeroing-restarts-at-each-move`.
+**Test.** `regressions/upkeep/long-zeroing-restarts-at-each-move`.

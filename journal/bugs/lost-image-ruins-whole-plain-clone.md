@@ -10,4 +10,4 @@
 
 **Cost.** None while the image is sound. `disk` now uses the format of the index from `pool`. An export with `--from` still needs the image.
 
-**Test.** `known_issues/lost-image-ruins-whole-plain-clone`, and `a_plain_clone_outlives_its_image_…` in `crates/lab/tests/end_to_end/indexes.rs`.
+**Test.** `regressions/lone_bugs/lost-image-ruins-whole-plain-clone`, and `a_plain_clone_outlives_its_image_…` in `crates/lab/tests/end_to_end/indexes.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** Reads wait for 10 s and two readings of the image. After a failure, a host rests twenty times as long as the try took.
 
-**Test.** `known_issues/lost-index-hangs-all-clones`, and `reads_wait_for_an_index_that_is_wholly_lost_…` in `crates/lab/tests/end_to_end/indexes.rs`.
+**Test.** `regressions/lone_bugs/lost-index-hangs-all-clones`, and `reads_wait_for_an_index_that_is_wholly_lost_…` in `crates/lab/tests/end_to_end/indexes.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** During a drain, an attach or a detach within 5 s of the last move waits for the rest of that time. A disk that has stayed longer, or whose owner is dead, moves at once.
 
-**Test.** `known_issues/moving-disk-is-never-drained`, and `a_drain_ends_although_no_owner_stays_for_a_whole_round` in `crates/disk/tests/hosts/moves.rs`.
+**Test.** `regressions/upkeep/moving-disk-is-never-drained`, and `a_drain_ends_although_no_owner_stays_for_a_whole_round` in `crates/disk/tests/hosts/moves.rs`.

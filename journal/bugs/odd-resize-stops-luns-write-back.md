@@ -10,4 +10,4 @@
 
 **Cost.** One read for each write to such a last block.
 
-**Test.** `known_issues/odd-resize-stops-luns-write-back`.
+**Test.** `regressions/lone_bugs/odd-resize-stops-luns-write-back`.

@@ -10,4 +10,4 @@
 
 **Cost.** None is known. Blocks that this owner has not served, or has forgotten, still have nothing to be compared with. Only reading the whole volume at its adoption would close that gap.
 
-**Test.** `known_issues/old-adopted-volume-is-fingerprinted-as-right`.
+**Test.** `regressions/fingerprints/old-adopted-volume-is-fingerprinted-as-right`.

@@ -8,6 +8,6 @@ Found by a model, as tester managers.
 
 **Fix.** An activation is refused while a VM has the volume open and has lost its token. And no host gives a process another token under a name, unless its manager plugs the disk in. See [who uses a disk](../who-uses-a-disk.md).
 
-**Test.** [The script](../../crates/lab/tests/known_issues/old-vm-takes-new-token-by-name).
+**Test.** [The script](../../crates/lab/tests/regressions/in_use/old-vm-takes-new-token-by-name).
 
 **Cost.** A question to QEMU's monitor when a volume is attached for a running VM.

@@ -8,6 +8,6 @@ Found by a model, as the tester of a site's set-up.
 
 **Fix.** A voter takes a lone other voter's census for silence, unless that has the record that the host was forgotten (`plan::is_outdated`). Comparing revisions was rejected, since a change of members raises none, and the old member's can grow. Hosts without a seat, daemons and commands can still reach the old member until it is emptied.
 
-**Test.** `crates/lab/tests/known_issues/one-old-member-evicts-the-others`.
+**Test.** `crates/lab/tests/regressions/site/one-old-member-evicts-the-others`.
 
 **Cost.** If one of two members is removed with `etcdctl` and not forgotten, it needs `blockpool etcd reset`.

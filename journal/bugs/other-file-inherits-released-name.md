@@ -8,6 +8,6 @@ Found by a model, as tester plain.
 
 **Fix.** A release leaves a notice with a hash of the file's inode and time of birth, or of the LUN's identifier. Any other needs `--reuse-name`. Where the file system keeps no time of birth, a file that gets a removed one's inode still passes.
 
-**Test.** [The script](../../crates/lab/tests/known_issues/other-file-inherits-released-name).
+**Test.** [The script](../../crates/lab/tests/regressions/stale_connections/other-file-inherits-released-name).
 
 **Cost.** A volume that an earlier version has released, or that was copied since, needs `--reuse-name` too.

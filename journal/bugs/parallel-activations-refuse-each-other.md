@@ -10,4 +10,4 @@
 
 **Cost.** An empty file under `/run` for each volume that the node has activated.
 
-**Test.** `known_issues/parallel-activations-refuse-each-other`.
+**Test.** `regressions/proxmox/parallel-activations-refuse-each-other`.

@@ -8,6 +8,6 @@ Found by a model, as tester reports.
 
 **Fix.** A task that loses a name goes on to the next, and takes no more claims over.
 
-**Test.** [The script](../../crates/lab/tests/known_issues/parallel-allocations-collide-on-name).
+**Test.** [The script](../../crates/lab/tests/regressions/proxmox/parallel-allocations-collide-on-name).
 
 **Cost.** Numbers may have gaps.

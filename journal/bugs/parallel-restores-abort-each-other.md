@@ -8,6 +8,6 @@
 
 **Fix.** A restore that has lost the import waits for the image, and uses it.
 
-**Test.** The script [parallel-restores-abort-each-other](../../crates/lab/tests/known_issues/parallel-restores-abort-each-other).
+**Test.** The script [parallel-restores-abort-each-other](../../crates/lab/tests/regressions/lone_bugs/parallel-restores-abort-each-other).
 
 **Cost.** Each restore that starts meanwhile still begins the import anew.

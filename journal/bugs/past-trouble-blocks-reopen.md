@@ -8,6 +8,6 @@
 
 **Fix.** If the survey works and no holder answers, a trouble with the array doesn't stop the reopen of a named disk. The holders must still be shown to be gone. `--all` still skips such a disk for those seconds.
 
-**Test.** `known_issues/past-trouble-blocks-reopen`, which failed in 3 of 3 runs without the fix.
+**Test.** `regressions/in_use/past-trouble-blocks-reopen`, which failed in 3 of 3 runs without the fix.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The archives of Proxmox, Ceph, ZFS and Btrfs, and ESXi's SEsparse files, are refused by their first bytes. Only the VMA has a test. A raw disk has no mark of its own, so a format that is on no list still passes.
 
-**Test.** The script [proxmox-backup-is-imported-as-raw](../../crates/lab/tests/known_issues/proxmox-backup-is-imported-as-raw).
+**Test.** The script [proxmox-backup-is-imported-as-raw](../../crates/lab/tests/regressions/proofs/proxmox-backup-is-imported-as-raw).
 
 **Cost.** None.

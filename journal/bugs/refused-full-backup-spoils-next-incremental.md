@@ -8,6 +8,6 @@
 
 **Fix.** Each file carries its snapshot's pinned name, and the next backup asks for the changes since that. The steps test for the file first, and say why they stop.
 
-**Test.** The script [refused-full-backup-spoils-next-incremental](../../crates/lab/tests/known_issues/refused-full-backup-spoils-next-incremental).
+**Test.** The script [refused-full-backup-spoils-next-incremental](../../crates/lab/tests/regressions/proofs/refused-full-backup-spoils-next-incremental).
 
 **Cost.** A chain that was begun with the former steps needs a new full backup.

@@ -8,6 +8,6 @@ Found by a model, as tester reports.
 
 **Fix.** It makes all of a revert's checks of the snapshot and its image.
 
-**Test.** [The script](../../crates/lab/tests/known_issues/refused-rollback-discards-first-disk).
+**Test.** [The script](../../crates/lab/tests/regressions/repairs/refused-rollback-discards-first-disk).
 
 **Cost.** A rollback reads each snapshot twice.

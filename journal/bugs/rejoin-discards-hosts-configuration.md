@@ -8,6 +8,6 @@ Found by a model, as the tester of a site's set-up.
 
 **Fix.** It starts from the machine's `[host]` section, and changes only what options name. Ports follow a new address. The settings that all hosts share still come from the invitation.
 
-**Test.** `crates/lab/tests/known_issues/rejoin-discards-hosts-configuration`.
+**Test.** `crates/lab/tests/regressions/site/rejoin-discards-hosts-configuration`.
 
 **Cost.** A former host whose file can't be parsed is refused until that is mended or moved. Comments in the file are not kept.

@@ -8,6 +8,6 @@
 
 **Fix.** The upgrade [makes no such folder](upgraded-clone-ignores-later-index.md).
 
-**Test.** `upgrading::refusals::a_clone_of_an_image_without_an_index_is_refused`, and the script [release-copies-image-unchecked](../../crates/lab/tests/known_issues/release-copies-image-unchecked), which needs the programs of 0.2.0.
+**Test.** `upgrading::refusals::a_clone_of_an_image_without_an_index_is_refused`, and the script [release-copies-image-unchecked](../../crates/lab/tests/regressions/proofs/release-copies-image-unchecked), which needs the programs of 0.2.0.
 
 **Cost.** None.

@@ -10,4 +10,4 @@
 
 **Cost.** A LUN that was grown with other content than zeros is refused too.
 
-**Test.** `known_issues/release-keeps-given-up-growth`.
+**Test.** `regressions/fingerprints/release-keeps-given-up-growth`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more request for each such run.
 
-**Test.** `known_issues/release-reads-holes-between-blocks`.
+**Test.** `regressions/fingerprints/release-reads-holes-between-blocks`.

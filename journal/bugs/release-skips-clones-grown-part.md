@@ -10,4 +10,4 @@
 
 **Cost.** A check reads that part, where it is no hole.
 
-**Test.** `known_issues/release-skips-clones-grown-part`.
+**Test.** `regressions/fingerprints/release-skips-clones-grown-part`.

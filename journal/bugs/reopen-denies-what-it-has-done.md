@@ -9,6 +9,6 @@
 **Fix.** After that refusal the command reads the head. If the content has begun anew since the head that it surveyed, the disk has been reopened, and the command goes on. Any other change is refused as before.
 Another operator's reopen or reset in that moment passes for its own. This command has given up nothing then, and the disk no longer waits.
 
-**Test.** `known_issues/reopen-denies-what-it-has-done`, which loses the answer and gives the same message without the fix.
+**Test.** `regressions/in_use/reopen-denies-what-it-has-done`, which loses the answer and gives the same message without the fix.
 
 **Cost.** One read of etcd after a refusal.

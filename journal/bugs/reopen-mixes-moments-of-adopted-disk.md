@@ -10,4 +10,4 @@
 
 **Cost.** It does so also if the volume has gone back together with the folder, since it can't know that. It names the restore that then keeps all.
 
-**Test.** `known_issues/reopen-mixes-moments-of-adopted-disk`.
+**Test.** `regressions/fingerprints/reopen-mixes-moments-of-adopted-disk`.

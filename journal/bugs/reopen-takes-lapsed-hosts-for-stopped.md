@@ -10,6 +10,6 @@
 | The host is no longer a member | It hung up at each lapse, which cancelled the reopen, and then asked the same host again | A command that is for one host goes on while that host answers |
 | The disk waits for etcd, which no reopen mends | A member's recent trouble with etcd hid that the holders were gone. `--all` would have skipped the disk | Such a disk is listed as waiting for its holders |
 
-**Test.** `known_issues/reopen-takes-lapsed-hosts-for-stopped` fails without the first fix. The other two have no test of their own, and were seen only in the slowed scene.
+**Test.** `regressions/in_use/reopen-takes-lapsed-hosts-for-stopped` fails without the first fix. The other two have no test of their own, and were seen only in the slowed scene.
 
 **Cost.** If all hosts are cut off from etcd, the refusal comes after 30 s and not at once.

@@ -8,6 +8,6 @@
 
 **Fix.** The volume's name decides only among plain disks. If one is layered, `--identity` is needed.
 
-**Test.** The script [repeated-backup-restores-former-disk](../../crates/lab/tests/known_issues/repeated-backup-restores-former-disk).
+**Test.** The script [repeated-backup-restores-former-disk](../../crates/lab/tests/regressions/proofs/repeated-backup-restores-former-disk).
 
 **Cost.** A plain disk too now needs `--identity` while another disk's manifest is unreadable.

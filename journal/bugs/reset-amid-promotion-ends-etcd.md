@@ -8,6 +8,6 @@
 
 **Fix.** A learner of the named etcd keeps its data too, while there are fewer than three voters.
 
-**Test.** `known_issues/reset-amid-promotion-ends-etcd`. The moment is too short to hit, so the script puts the learner's seat back.
+**Test.** `regressions/site/reset-amid-promotion-ends-etcd`. The moment is too short to hit, so the script puts the learner's seat back.
 
 **Cost.** `etcd reset` no longer replaces such a learner. The service does that by itself if the learner keeps ending.

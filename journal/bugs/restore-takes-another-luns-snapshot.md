@@ -10,4 +10,4 @@
 
 **Cost.** The right file needs that option too.
 
-**Test.** `known_issues/restore-takes-another-luns-snapshot`.
+**Test.** `regressions/fingerprints/restore-takes-another-luns-snapshot`.

@@ -8,6 +8,6 @@
 
 **Fix.** Each write follows a reading of the fence mark that began after its request came. Writes that come together share one. A host that is frozen between that reading and the write's leaving the machine can still send it. Only the array could refuse that, so a fenced host must be booted, and not resumed.
 
-**Test.** The script [resumed-host-overwrites-drained-writes](../../crates/lab/tests/known_issues/resumed-host-overwrites-drained-writes).
+**Test.** The script [resumed-host-overwrites-drained-writes](../../crates/lab/tests/regressions/proofs/resumed-host-overwrites-drained-writes).
 
 **Cost.** One request for attributes for each group of writes to home volumes, and up to two round trips of delay. Not measured.

@@ -10,4 +10,4 @@
 
 **Cost.** Each round reads those samples meanwhile. Two bad samples, or a bad one with no other, still stop write-back.
 
-**Test.** `known_issues/rotten-block-hangs-write-through-guest`.
+**Test.** `regressions/upkeep/rotten-block-hangs-write-through-guest`.

@@ -8,6 +8,6 @@
 
 **Fix.** With `--skip-bad-blocks` or `--image` it goes on as if the image were gone. Otherwise it names those.
 
-**Test.** The script [rotten-image-blocks-every-restore](../../crates/lab/tests/known_issues/rotten-image-blocks-every-restore).
+**Test.** The script [rotten-image-blocks-every-restore](../../crates/lab/tests/regressions/lone_bugs/rotten-image-blocks-every-restore).
 
 **Cost.** None.

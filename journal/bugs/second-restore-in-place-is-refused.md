@@ -8,6 +8,6 @@
 
 **Fix.** The trial has `--reuse-name`. Nothing reads it.
 
-**Test.** The script [second-restore-in-place-is-refused](../../crates/lab/tests/known_issues/second-restore-in-place-is-refused).
+**Test.** The script [second-restore-in-place-is-refused](../../crates/lab/tests/regressions/lone_bugs/second-restore-in-place-is-refused).
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A run makes folders only once the marker and etcd both say that it has begun. Otherwise a folder beside a disk's old files is refused.
 
-**Test.** `upgrading::refusals::the_folders_of_an_upgrade_that_was_undone_are_not_taken_for_the_disks`, and the script [second-upgrade-keeps-first-ones-folder](../../crates/lab/tests/known_issues/second-upgrade-keeps-first-ones-folder), which needs the programs of 0.2.0.
+**Test.** `upgrading::refusals::the_folders_of_an_upgrade_that_was_undone_are_not_taken_for_the_disks`, and the script [second-upgrade-keeps-first-ones-folder](../../crates/lab/tests/regressions/proofs/second-upgrade-keeps-first-ones-folder), which needs the programs of 0.2.0.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by a model, as tester managers.
 
 **Fix.** The answer is now *unknown*, on which whatever discards content refuses. See [who uses a disk](../who-uses-a-disk.md).
 
-**Test.** [The script](../../crates/lab/tests/known_issues/silent-host-loses-running-disk).
+**Test.** [The script](../../crates/lab/tests/regressions/in_use/silent-host-loses-running-disk).
 
 **Cost.** A volume that is attached on a dead node is freed only after `fence --powered-off` or a detach.

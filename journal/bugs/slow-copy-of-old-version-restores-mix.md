@@ -8,6 +8,6 @@
 
 **Fix.** A volume that began empty must have no data where the redo log lists none. That version kept no fingerprints, so a later copy in which blocks were only overwritten still can't be told.
 
-**Test.** `upgrading::refusals::a_backup_whose_volume_is_newer_than_its_redo_log_is_not_exported`, and the script [slow-copy-of-old-version-restores-mix](../../crates/lab/tests/known_issues/slow-copy-of-old-version-restores-mix).
+**Test.** `upgrading::refusals::a_backup_whose_volume_is_newer_than_its_redo_log_is_not_exported`, and the script [slow-copy-of-old-version-restores-mix](../../crates/lab/tests/regressions/lone_bugs/slow-copy-of-old-version-restores-mix).
 
 **Cost.** A volume with leftovers from a power cut needs `--trust-files`.

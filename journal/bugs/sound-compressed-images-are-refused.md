@@ -8,6 +8,6 @@
 
 **Fix.** Zeros may follow the last member, and a window may have 2 GiB.
 
-**Test.** The script [sound-compressed-images-are-refused](../../crates/lab/tests/known_issues/sound-compressed-images-are-refused).
+**Test.** The script [sound-compressed-images-are-refused](../../crates/lab/tests/regressions/lone_bugs/sound-compressed-images-are-refused).
 
 **Cost.** An import takes as much memory as the file's window.

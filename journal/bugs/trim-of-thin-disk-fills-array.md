@@ -10,4 +10,4 @@
 
 **Cost.** Such a trim reads its range first. It is still one request to the writer, however long.
 
-**Test.** `known_issues/trim-of-thin-disk-fills-array`.
+**Test.** `regressions/fingerprints/trim-of-thin-disk-fills-array`.

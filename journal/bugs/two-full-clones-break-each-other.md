@@ -8,6 +8,6 @@ Found by a model, as tester managers.
 
 **Fix.** A stopped VM's volume is attached for several connections, and a deactivation leaves a token that a process holds. A copy that has yet to connect when the other deactivates still fails at its start.
 
-**Test.** [The script](../../crates/lab/tests/known_issues/two-full-clones-break-each-other).
+**Test.** [The script](../../crates/lab/tests/regressions/in_use/two-full-clones-break-each-other).
 
 **Cost.** None known.

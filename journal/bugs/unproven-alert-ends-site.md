@@ -8,6 +8,6 @@ Found by a model, as the tester of a site's set-up.
 
 **Fix.** The alert counts as silence, unless a second handshake gets it from a host that has proven itself and is not known to be revoked (`tls/probe.rs`). Counting a majority of alerts was rejected: after `etcd reset` a host knows one endpoint, and in a shutdown all ports are free.
 
-**Test.** `crates/lab/tests/known_issues/unproven-alert-ends-site`.
+**Test.** `crates/lab/tests/regressions/site/unproven-alert-ends-site`.
 
 **Cost.** One more handshake after such an alert, of at most 2 s.

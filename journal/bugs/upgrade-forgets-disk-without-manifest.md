@@ -8,6 +8,6 @@
 
 **Fix.** Each redo log in the folder must belong to a disk that is being upgraded.
 
-**Test.** `upgrading::refusals::a_disk_that_has_lost_its_manifest_is_not_left_behind`, and the script [upgrade-forgets-disk-without-manifest](../../crates/lab/tests/known_issues/upgrade-forgets-disk-without-manifest), which needs the programs of 0.2.0.
+**Test.** `upgrading::refusals::a_disk_that_has_lost_its_manifest_is_not_left_behind`, and the script [upgrade-forgets-disk-without-manifest](../../crates/lab/tests/regressions/proofs/upgrade-forgets-disk-without-manifest), which needs the programs of 0.2.0.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** blockpool reads the descriptor, and refuses a parent's UUID or CID.
 
-**Test.** The script [vmdk-snapshot-passes-for-whole-disk](../../crates/lab/tests/known_issues/vmdk-snapshot-passes-for-whole-disk).
+**Test.** The script [vmdk-snapshot-passes-for-whole-disk](../../crates/lab/tests/regressions/proofs/vmdk-snapshot-passes-for-whole-disk).
 
 **Cost.** None.

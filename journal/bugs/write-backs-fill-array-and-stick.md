@@ -12,4 +12,4 @@ Giving the room back was rejected: a hole would put older content over newer. A 
 
 **Cost.** A round asks for the room each time that it has taken a 128th of its surplus, so its groups are small on a tight array. Not measured. Where the mount shows no holes, as on NFS 3, a segment that takes over half of the free room is still tried blindly.
 
-**Test.** `known_issues/write-backs-fill-array-and-stick`.
+**Test.** `regressions/upkeep/write-backs-fill-array-and-stick`.

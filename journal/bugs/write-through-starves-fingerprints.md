@@ -10,4 +10,4 @@
 
 **Cost.** Until the volume is done, a write-through write or a drain may wait for one such step in each interval. Not measured. `status` still doesn't show what is unchecked.
 
-**Test.** `known_issues/write-through-starves-fingerprints`.
+**Test.** `regressions/fingerprints/write-through-starves-fingerprints`.
