@@ -36,10 +36,15 @@ pub struct Parting {
 impl Parting {
     /// Undoes an attach to this head, if the guest has never had the disk.
     pub fn back_to(Head { attachments, marks, .. }: &Head, is_overlaid: bool) -> Parting {
-        let VmMarks { used, saved, overlaid } = *marks;
+        let VmMarks { used, saved, overlaid, .. } = *marks;
         Parting {
             last_writer: attachments.last_writer.filter(|last| attachments.standing(*last) == Standing::Revoked),
-            marks: MarkChange { used: Some(used), saved: Some(saved), overlaid: Some(overlaid || is_overlaid) },
+            marks: MarkChange {
+                used: Some(used),
+                saved: Some(saved),
+                overlaid: Some(overlaid || is_overlaid),
+                ..MarkChange::NONE
+            },
             ..Parting::default()
         }
     }
@@ -98,7 +103,7 @@ impl Operator {
         self.change_by_head(disk, |Head { attachments, .. }| {
             let (attachment, after) = (attachments.current.filter(|it| it.token == token).zip(attachments.last_writer))
                 .with_context(|| format!("disk {disk} has been taken from this VM during its restore"))?;
-            let marks = MarkChange { used: Some(true), saved: Some(false), overlaid: None };
+            let marks = MarkChange { used: Some(true), saved: Some(false), ..MarkChange::NONE };
             Ok((AttachmentChange::Resume { attachment, after }, marks))
         })
         .await
@@ -124,7 +129,7 @@ impl Operator {
     }
 
     pub(crate) async fn mark_as_used(&self, disk: &str, token: Token) -> Result<()> {
-        self.mark(disk, token, MarkChange { used: Some(true), saved: Some(false), overlaid: None }).await
+        self.mark(disk, token, MarkChange { used: Some(true), saved: Some(false), ..MarkChange::NONE }).await
     }
 
     /// The token's VM writes to the disk itself, as after an overlay was committed.

@@ -265,7 +265,7 @@ impl Newcomer<'_> {
         self.site.ledger.hold(self.vm, &Held { disk: wanted.disk.clone(), token })?;
         let marks = match mode {
             AttachMode::Reserve { .. } => MarkChange::NONE,
-            _ => MarkChange { used: Some(true), saved: Some(false), overlaid: Some(is_overlaid) },
+            _ => MarkChange { used: Some(true), saved: Some(false), overlaid: Some(is_overlaid), ..MarkChange::NONE },
         };
         let options = AttachOptions {
             name: Some(wanted.name.clone()),

@@ -19,7 +19,9 @@
 //!
 //! The first byte of flags has durable flush, write-through, needs upkeep, undoes strays, auto-reset, used, saved and
 //! overlaid. The second has present, named and multi-conn for each attachment, and then whether there is a last writer
-//! and a home writer. The third has whether the owner is alone, and seven spare bits.
+//! and a home writer. The third has whether the owner is alone, whether the epoch inherited a log, and whether the VM
+//! restarts at poweroff. Five bits are spare. An earlier release refuses a head that has one of them, so it may be set only
+//! once the site's floor has been raised.
 //!
 //! An `h1-` name is as long, so that it can be renamed on a full array. Its base has its check. Each attachment, the last
 //! writer and the home writer follow a byte with their own flags. The first five flags take the place of the last epoch.
@@ -62,6 +64,8 @@ pub struct Head {
     /// Its owner has no peer and takes no writes, so the base is all that counts, and a taker needs no holder (S15). It is
     /// false where N is 0, since writes are taken there.
     pub is_alone: bool,
+    /// Its owner began with writes from the previous epoch's log, which the base lacks.
+    pub inherits_log: bool,
     pub format: HeadFormat,
 }
 
@@ -81,6 +85,9 @@ pub struct VmMarks {
     pub saved: bool,
     /// An overlay needs it as it is.
     pub overlaid: bool,
+    /// The attached VM starts again when its guest powers off, and its manager is not told.
+    #[serde(default)]
+    pub restarts_at_poweroff: bool,
 }
 
 /// A mark with None stays as it is.
@@ -89,10 +96,11 @@ pub struct MarkChange {
     pub used: Option<bool>,
     pub saved: Option<bool>,
     pub overlaid: Option<bool>,
+    pub restarts_at_poweroff: Option<bool>,
 }
 
 impl MarkChange {
-    pub const NONE: MarkChange = MarkChange { used: None, saved: None, overlaid: None };
+    pub const NONE: MarkChange = MarkChange { used: None, saved: None, overlaid: None, restarts_at_poweroff: None };
 }
 
 impl VmMarks {
@@ -106,6 +114,7 @@ impl VmMarks {
             used: change.used.unwrap_or(self.used),
             saved: change.saved.unwrap_or(self.saved),
             overlaid: change.overlaid.unwrap_or(self.overlaid),
+            restarts_at_poweroff: change.restarts_at_poweroff.unwrap_or(self.restarts_at_poweroff),
         }
     }
 }
@@ -169,13 +178,21 @@ impl Head {
             needs_upkeep,
             undoes_strays,
             is_alone: false,
+            inherits_log: false,
             format: HeadFormat::Second,
         }
     }
 
     /// A successor that says the same.
     pub fn renewed(&self, epoch: Epoch) -> Head {
-        Head { epoch, is_alone: self.is_alone && self.owner().is_some(), format: HeadFormat::Second, ..self.clone() }
+        let is_open = self.owner().is_some();
+        Head {
+            epoch,
+            is_alone: self.is_alone && is_open,
+            inherits_log: self.inherits_log && is_open,
+            format: HeadFormat::Second,
+            ..self.clone()
+        }
     }
 
     /// The head that follows a lone owner's if that can't be sealed. Nobody serves it, since no daemon has its run (S15).
@@ -248,7 +265,7 @@ impl Head {
         bytes.put_slice(&self.base.to_bytes()[..Position::FIELD_BYTES]);
         bytes.put_u8(self.flags() | pack([self.marks.used, self.marks.saved, self.marks.overlaid]) << 5);
         bytes.put_u8(flags_of(current) | flags_of(incoming) << 3 | writers << 6);
-        bytes.put_u8(self.is_alone.into());
+        bytes.put_u8(pack([self.is_alone, self.inherits_log, self.marks.restarts_at_poweroff]));
         put_attachment(bytes, current);
         put_attachment(bytes, incoming);
         bytes.put_u64(last_writer.map_or(0, |token| token.0));
@@ -262,15 +279,17 @@ impl Head {
         bytes.copy_to_slice(&mut base);
         let (flags, present, more) = (bytes.get_u8(), bytes.get_u8(), bytes.get_u8());
         let ([used, saved, overlaid], [has_last_writer, has_home_writer]) = (unpack(flags >> 5), unpack(present >> 6));
+        let [is_alone, inherits_log, restarts_at_poweroff] = unpack(more);
         let (current, incoming) = (get_attachment(present, bytes), get_attachment(present >> 3, bytes));
         let last_writer = has_last_writer.then_some(Token(bytes.get_u64()));
         Head {
             attachments: Attachments { current, incoming, last_writer },
-            marks: VmMarks { used, saved, overlaid },
+            marks: VmMarks { used, saved, overlaid, restarts_at_poweroff },
             attachments_since: bytes.get_u32(),
             home_writer: has_home_writer.then_some(SessionId(bytes.get_u64())),
             content_since: bytes.get_u32(),
-            is_alone: more & 1 != 0,
+            is_alone,
+            inherits_log,
             ..Head::first(epoch, Position::from_fields(&base)).with_flags(flags)
         }
     }
@@ -299,7 +318,7 @@ impl Head {
         let saved = head.switches.auto_reset && attachments.is_empty() && attachments.last_writer.is_some();
         Some(Head {
             attachments,
-            marks: VmMarks { used: attachments_since > 1, saved, overlaid: false },
+            marks: VmMarks { used: attachments_since > 1, saved, ..VmMarks::default() },
             attachments_since,
             content_since: if attachments == Attachments::default() { attachments_since } else { 0 },
             home_writer,
@@ -407,7 +426,7 @@ mod tests {
             tenure: Tenure::Open { owner: host(0), peers: (1..=4).map(host).collect() },
             base: Position::from_bytes(&base).unwrap(),
             attachments: Attachments { current: Some(current), incoming: Some(incoming), last_writer: Some(Token(1)) },
-            marks: VmMarks { used: true, saved: false, overlaid: true },
+            marks: VmMarks { used: true, overlaid: true, ..VmMarks::default() },
             attachments_since: 11,
             content_since: 9,
             home_writer: Some(SessionId(0)),
@@ -415,6 +434,7 @@ mod tests {
             needs_upkeep: true,
             undoes_strays: false,
             is_alone: false,
+            inherits_log: false,
             format: HeadFormat::Second,
         }
     }
@@ -448,6 +468,8 @@ mod tests {
             Head { tenure: Tenure::Deleted, ..fullest() },
             Head { tenure: alone, is_alone: true, undoes_strays: true, ..fullest() },
             Head { marks: VmMarks { saved: true, ..VmMarks::default() }, ..fullest() },
+            Head { inherits_log: true, ..fullest() },
+            Head { marks: VmMarks { restarts_at_poweroff: true, ..VmMarks::default() }, ..fullest() },
             first,
         ] {
             assert_eq!(Head::try_from(head.name()), Ok(head));

@@ -257,6 +257,7 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
         // Only a reopen makes a log that no holder has had.
         undoes_strays: !log.pieces.is_empty() && (head.undoes_strays || log.source.is_none()),
         is_alone: has_no_peer && (log.pieces.is_empty() || planted!(TakeOverAlone)),
+        inherits_log: !log.pieces.is_empty(),
         switches: plan.switches,
         tenure,
         format: HeadFormat::Second,
