@@ -39,9 +39,8 @@ endef
 
 # Migrations, saves and restores under real libvirt and QEMU: see docs/libvirt.md. Needs root.
 check-libvirt: build guest
-	$(call build-earlier,preview,f518cb3a,-p blockpool -p blockpool-lab)
 	BLOCKPOOL_BIN=$(TARGET)/release check/libvirt/run
-	export BLOCKPOOL_PREVIEW=$(TARGET)/preview/target/release && $(SCRIPTS_OUTSIDE_CI) 'binary(scripts) & test(libvirt::)'
+	$(SCRIPTS_OUTSIDE_CI) 'binary(scripts) & test(libvirt::)'
 
 # The other scripts of known bugs that CI leaves out. Some upgrade a site of 0.2.0. Needs root.
 check-more: guest

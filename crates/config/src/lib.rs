@@ -103,11 +103,6 @@ pub struct HostConfig {
     /// By default, whether the machine may be a VM. False saves each read of a disk a round trip to its peers. Set it
     /// only for a machine that is never paused, saved or migrated (journal/bugs/frozen-host-serves-old-read.md).
     pub clock_may_stop: Option<bool>,
-    /// A setting of 0.1.0 that has no effect. It draws a warning and no error, so that an upgraded host still starts.
-    ///
-    /// Never turn it on. Polling cut a storm's median wait from about 0.9 s to 0.65 s, but left the p99 as it was and
-    /// cost 60% more CPU (journal/event-loop.md), and so it was removed (journal/fewer-threads.md).
-    pub polling: Option<bool>,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -76,11 +76,6 @@ pub fn run(config: &Config, host: &HostConfig, mend_index: MendIndex) -> anyhow:
 }
 
 fn serve(config: &Config, host: &HostConfig, heap: heap::Heap, mend_index: MendIndex) -> anyhow::Result<()> {
-    if host.polling.is_some() {
-        tracing::warn!(
-            "host.polling has no effect, because the daemon no longer polls; remove it from the configuration"
-        );
-    }
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime
         .worker_threads(1)

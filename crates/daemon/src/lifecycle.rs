@@ -20,13 +20,13 @@ use super::progress::LocalRecords;
 use super::recovery::Presence;
 use super::revocations::Revocations;
 use super::sweeper::{Stranded, Sweeper};
-use super::users::{self, Users};
+use super::users::Users;
 use super::{idle_users, image_list, managed, metrics, name, process, progress};
 use anyhow::{Context, anyhow};
 use blockpool_array::notices::{Daemon, Notices};
 use blockpool_array::{Array, ArrayConfig, Error as ArrayFailure};
 use blockpool_block::{CellMembers, ClusterId, Incarnation, Member, VisitId};
-use blockpool_cluster::etcd::{Etcd, EtcdError, HostEntry, LiveHost, Membership, Roster, Whereabouts, host_id};
+use blockpool_cluster::etcd::{Etcd, EtcdError, HostEntry, LiveHost, Membership, Roster, Whereabouts};
 use blockpool_cluster::tls::Credentials;
 use blockpool_config::{Config, HostConfig};
 use sd_notify::NotifyState;
@@ -65,14 +65,13 @@ pub async fn start(
     let beyond_loopback = host.nbd_listen.is_some_and(|address| !address.ip().is_loopback());
     let nbd_tls = beyond_loopback.then(|| credentials.nbd_server()).transpose()?;
     let agent = fence_agent::configured(config.array.fence())?;
-    let has_unnoted_users = users::are_unnoted(&host.nbd_socket);
     let listeners = Listeners::bind(host)?;
     process::prepare();
     process::ignore_hangups();
 
     let (etcd, cluster) = find_cluster(config, &credentials).await?;
     managed::start_chores(config, &etcd);
-    let users = find_users(&etcd, host, has_unnoted_users).await?;
+    let users = Users::beside(&host.nbd_socket).context("can't keep notes beside host.nbd_socket")?;
     let asker = copies::Asker::new(&host.name, &etcd, &credentials);
     // Hosts that start together ask each other about the array, and must not wait for answers.
     let array = name::hanging_up(&listeners.port, find_array(&etcd, cluster, config, host, &asker)).await?.0?;
@@ -206,16 +205,6 @@ pub async fn start(
     tracing::info!(name = host.name, host = me.host.0, run = me.run, socket = %host.nbd_socket.display(), "serving");
     process::tell_systemd(NotifyState::Ready);
     Ok((driver, ending))
-}
-
-async fn find_users(etcd: &Etcd, host: &HostConfig, has_unnoted_users: bool) -> anyhow::Result<Users> {
-    let presume = async || users::presume(etcd, host_id(&host.name), &host.nbd_socket).await;
-    let presumed = if has_unnoted_users { until_etcd_answers(presume).await? } else { Vec::new() };
-    let users = Users::beside(&host.nbd_socket).context("can't keep notes beside host.nbd_socket")?;
-    for note in presumed {
-        users.await_return(note).await;
-    }
-    Ok(users)
 }
 
 async fn until_etcd_answers<T, E: Into<anyhow::Error>>(attempt: impl AsyncFn() -> Result<T, E>) -> anyhow::Result<T> {

@@ -29,9 +29,6 @@ pub(super) enum InUse {
     Lost(String),
     /// Why, and what the operator can do about it.
     Unknown(String),
-    /// The same, but its host is up and the token has a name, so it is a VM's. Such a VM has run through an upgrade from
-    /// a version that noted no processes.
-    UnseenVm(String),
     /// The same, but the token has had a client that has not hung up, over TCP or in another container.
     Awaited(String),
     Yes(User),
@@ -94,7 +91,7 @@ impl Operator {
     /// since the start ends all earlier tokens (A2).
     pub(super) async fn ensure_not_running(&self, disk: &str, head: &Head) -> Result<()> {
         match self.in_use(disk, head, ANSWER_TO_START_WITHIN).await? {
-            InUse::Lost(_) | InUse::Unknown(_) | InUse::UnseenVm(_) => Ok(()),
+            InUse::Lost(_) | InUse::Unknown(_) => Ok(()),
             answer => answer.ensure_no(disk),
         }
     }
@@ -156,13 +153,8 @@ impl Operator {
             Some(TokenUser::Nobody) => InUse::No,
             Some(TokenUser::Connected) => InUse::Yes(User::Connected { host }),
             Some(TokenUser::Idle { pid }) => InUse::Yes(User::Idle { host, pid }),
-            Some(user @ (TokenUser::Unseen | TokenUser::Presumed)) => {
-                let answer = match (user, attachment.name) {
-                    (TokenUser::Unseen, _) => InUse::Awaited,
-                    (_, Some(_)) => InUse::UnseenVm,
-                    (_, None) => InUse::Unknown,
-                };
-                answer(format!("{host} has lost a client whose process it can't see; {detach}"))
+            Some(TokenUser::Unseen) => {
+                InUse::Awaited(format!("{host} has lost a client whose process it can't see; {detach}"))
             }
             Some(TokenUser::Lost) => {
                 InUse::Lost(format!("{host} has lost a client that it can't see, and that may come back; {detach}"))
@@ -181,7 +173,7 @@ impl InUse {
     fn ensure_no(self, disk: &str) -> Result<()> {
         match self {
             InUse::Yes(user) => bail!("disk {disk} is in use on {user}; stop its VM first"),
-            InUse::Lost(why) | InUse::Unknown(why) | InUse::UnseenVm(why) | InUse::Awaited(why) => {
+            InUse::Lost(why) | InUse::Unknown(why) | InUse::Awaited(why) => {
                 bail!("disk {disk} may be in use, since {why}")
             }
             InUse::No => Ok(()),

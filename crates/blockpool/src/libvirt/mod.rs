@@ -113,9 +113,6 @@ pub enum Command {
         #[arg(long, default_value = "/")]
         root: PathBuf,
     },
-    /// Begin to watch the running VMs that a release before 0.3.0 has started
-    #[command(hide = true)]
-    WatchOlder,
     /// Repeat the handovers and detaches that have failed, until they succeed
     #[command(hide = true)]
     Retry,
@@ -142,7 +139,6 @@ impl Command {
             Command::AwaitVm { disk, name, token, root } => {
                 logged(newcomers::await_vm(&Site::load(config, Manager::Libvirt)?, &root, &disk, &name, token).await)?
             }
-            Command::WatchOlder => watch::start_for_older_vms(&Site::load(config, Manager::Libvirt)?)?,
             Command::Retry => logged(ending::retry(config, Manager::Libvirt).await)?,
         }
         Ok(None)

@@ -104,11 +104,6 @@ impl Ledger {
         number.map_or_else(|| remove(&path), |number| put(&path, &number))
     }
 
-    /// Those of earlier versions take none.
-    pub fn has_watcher_with_lock(&self, vm: &Uuid) -> Result<bool> {
-        Ok(self.watcher(vm)?.is_some_and(|number| self.path("watching", number).exists()))
-    }
-
     /// The file gets its name only once it is locked.
     pub fn begin_watching(&self, number: u64) -> Result<File> {
         let path = self.path("watching", number);
@@ -232,12 +227,6 @@ impl Ledger {
     pub fn set_uncopied(&self, vm: &Uuid, serial: Option<u64>) -> Result<()> {
         let path = self.path("uncopied", vm);
         serial.map_or_else(|| remove(&path), |serial| put(&path, &serial))
-    }
-
-    pub fn vms_with_tokens(&self) -> Result<Vec<Uuid>> {
-        let folder = self.path("running", "");
-        let entries = unless_missing(&folder, std::fs::read_dir(&folder))?.into_iter().flatten();
-        entries.map(|entry| entry?.file_name().to_string_lossy().parse()).collect()
     }
 
     /// The last writer that stands for this saved memory.

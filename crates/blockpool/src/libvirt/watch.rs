@@ -46,17 +46,6 @@ pub fn start(site: &Site, vm: &Uuid, root: &Path, may_be_incoming: bool) -> Resu
     )
 }
 
-/// Their watchers have ended, or can't reach this version's daemons. A libvirt that is down needs none of this,
-/// since it calls the hook for each VM when it starts.
-pub fn start_for_older_vms(site: &Site) -> Result<()> {
-    for vm in site.ledger.vms_with_tokens()? {
-        if virsh::is_running(&vm).unwrap_or(false) && !site.ledger.has_watcher_with_lock(&vm)? {
-            start(site, &vm, Path::new("/"), true)?;
-        }
-    }
-    resume_retries(site)
-}
-
 fn live_domain(vm: &Uuid) -> Result<Domain> {
     Domain::parse(&virsh::live_xml(vm)?)
 }

@@ -135,7 +135,6 @@ impl Machine {
             sharing: true,
             prewarm: true,
             clock_may_stop: None,
-            polling: None,
         })
     }
 

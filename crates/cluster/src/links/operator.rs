@@ -74,8 +74,6 @@ pub enum TokenUser {
     },
     /// A daemon has ended the connection of a client whose process it can't see, as over TCP.
     Unseen,
-    /// A daemon of a version that kept no notes may have had a client.
-    Presumed,
     /// A client over TCP has gone with no goodbye. It may have crashed, or only have lost its connection.
     Lost,
 }

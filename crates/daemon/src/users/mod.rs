@@ -9,12 +9,10 @@ mod libvirt;
 mod notebook;
 mod process;
 mod socket;
-mod unnoted;
 mod vm_readings;
 
 pub use notebook::{Note, Route};
 pub use process::{LocalClient, Process};
-pub use unnoted::presume;
 
 use blockpool_block::{Attachments, DiskId, Map, Standing, Token, Volume};
 use blockpool_cluster::links::{Reader, TokenUser};
@@ -135,11 +133,6 @@ pub fn token_open_here(socket: &Path, export: &str) -> Option<Token> {
     tokens.next().filter(|first| tokens.all(|other| other == *first))
 }
 
-/// Whether a daemon of a version that kept no notes has used this socket. Ask before this one takes the socket's lock.
-pub fn are_unnoted(socket: &Path) -> bool {
-    socket.with_added_extension("lock").exists() && !folder_beside(socket).exists()
-}
-
 fn folder_beside(socket: &Path) -> PathBuf {
     socket.with_added_extension("users")
 }
@@ -205,20 +198,12 @@ impl Users {
         note.process.is_none_or(Process::reconnects_unasked).then_some(earlier)
     }
 
-    /// For a client whose connection an earlier daemon may have ended.
-    pub async fn await_return(&self, note: Note) {
-        if let Ok(mut visit) = self.admit(note, ClientSocket::default()).await {
-            visit.stage = Stage::Connected;
-        }
-    }
-
     /// For a token that has no connection.
     pub fn awaited_user(&self, token: Token) -> TokenUser {
         let is_meant = |it: &User| it.is_awaited && it.note.token == Some(token) && it.note.route != Route::Lost;
         // This includes one whose connection has just broken, and has yet to be closed.
         let is_lost = |it: &User| it.note.token == Some(token) && it.note.route != Route::Unix;
-        match self.user(|it| is_meant(it) && !unnoted::is_presumed(&it.note)) {
-            TokenUser::Nobody if self.user(is_meant) == TokenUser::Unseen => TokenUser::Presumed,
+        match self.user(is_meant) {
             TokenUser::Nobody if self.user(is_lost) == TokenUser::Unseen => TokenUser::Lost,
             user => user,
         }
@@ -331,8 +316,8 @@ impl State {
                 note.export
             ));
         }
-        // This is the client that was only presumed, or whose process an earlier daemon could not tell.
-        let stands_in = |it: &Note| unnoted::is_presumed(it) || it.route == Route::Unix && it.export == note.export;
+        // This is the client whose process an earlier daemon could not tell.
+        let stands_in = |it: &Note| it.route == Route::Unix && it.export == note.export;
         self.forget(|it| it.is_unseen_writer() && it.note.token == note.token && stands_in(&it.note) && !is_same(it));
         let number = known.unwrap_or_else(rand::random);
         let user = self.users.entry(number).or_insert_with(|| {

@@ -60,7 +60,7 @@ impl Process {
         Some(Process { pid, started: stat.starttime })
     }
 
-    pub fn is_qemu(self) -> bool {
+    fn is_qemu(self) -> bool {
         self.program().is_some_and(|name| name.starts_with("qemu") || name == "kvm")
     }
 

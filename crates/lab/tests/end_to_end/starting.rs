@@ -45,13 +45,6 @@ fn wait_until_all_are_up(cluster: &Cluster, started: &mut Background) {
 }
 
 #[test]
-fn a_configuration_that_asks_for_polling_starts_with_a_warning() {
-    let cluster = Cluster::with(|spec| spec.settings.push("host.polling = true".to_owned()));
-    let log = std::fs::read_to_string(cluster.dir().join("logs/host-0.log")).unwrap();
-    assert!(log.contains("host.polling has no effect"), "{log}");
-}
-
-#[test]
 fn a_cache_that_is_larger_than_the_machine_is_refused() {
     let cluster = Cluster::start();
     cluster.kill(Node::Host(0)).unwrap();

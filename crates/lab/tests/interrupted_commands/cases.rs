@@ -33,7 +33,7 @@ pub const NOT_STOPPED: &[&str] = &[
     // This writes only a boot trace, which is a hint: no read can be wrong for it.
     "image warm",
     // These change the cluster only as `disk attach`, `detach` and `handover` do, and need libvirt.
-    "libvirt plug", "libvirt hook", "libvirt watch", "libvirt watch-older", "libvirt retry", "libvirt confirm-save",
+    "libvirt plug", "libvirt hook", "libvirt watch", "libvirt retry", "libvirt confirm-save",
     "libvirt await-vm",
     // This changes it only as `disk resize` does, and needs libvirt.
     "libvirt resize",

@@ -63,7 +63,7 @@ procedures! {
     trouble::a_dead_host_and_a_killed_writer_lose_nothing: OPERATIONS, ["Is it safe on my storage?"];
     trouble::a_write_through_disk_is_freed_before_the_fence: OPERATIONS, ["While a former owner is unfenced"];
     trouble::the_advice_for_alerts_brings_disks_back: OPERATIONS, ["Alerts"];
-    upgrading::the_preview_is_upgraded_under_its_guests: UPGRADING, ["From the preview of 0.3.0"];
+    upgrading::the_preview_is_upgraded: UPGRADING, ["From the preview of 0.3.0"];
     upgrading::a_cluster_of_0_2_0_is_upgraded: UPGRADING, ["From 0.2.0"];
     upgrading::an_array_of_0_2_0_is_upgraded_without_its_etcd: UPGRADING, ["If the old etcd is lost"];
     upgrading::a_cluster_of_0_1_0_is_upgraded: UPGRADING, ["From 0.1.0"];

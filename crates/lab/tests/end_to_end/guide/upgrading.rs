@@ -7,7 +7,7 @@ use super::site::{ANY, HOSTS, Site};
 use serde_json::{Value, json};
 
 /// Only the marker is the preview's. `crate::upgrading` has its real data.
-pub fn the_preview_is_upgraded_under_its_guests(guide: &Procedure) {
+pub fn the_preview_is_upgraded(guide: &Procedure) {
     let site = Site::install();
     let guests = start_guests(&site);
     HOSTS.iter().for_each(|host| site.give_package(host, "blockpool_NEW.deb"));

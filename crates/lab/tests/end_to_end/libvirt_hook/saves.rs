@@ -253,42 +253,6 @@ fn a_restart_of_libvirt_changes_the_stamp_only_if_the_memory_may_have_been_copie
 }
 
 #[test]
-fn the_package_has_a_vm_of_the_last_release_watched() {
-    let cluster = cluster();
-    let (libvirt, disk) = (Libvirt::new(&cluster, 0, &DISKS[..1]), DISKS[0]);
-    libvirt.calls("", &[]).unwrap();
-    cluster.ok(&format!("disk attach {disk} --host host-0 --as vm"));
-    let token = cluster.current_token(disk);
-    let note = cluster.socket(0).with_added_extension("libvirt").join(format!("running/{UUID}/{token}"));
-    libvirt.put(note.to_str().unwrap(), &format!("{disk:?}"));
-    let entry = format!("<disk name='{disk}' token='{token}'/>");
-    libvirt.put("metadata", &format!("<attachments xmlns='urn:blockpool:libvirt:1'>{entry}</attachments>"));
-    let snapshot = libvirt.metadata();
-
-    let postinst = fs::read_to_string(repository().join("packaging/debian/postinst")).unwrap();
-    assert!(postinst.contains("blockpool libvirt watch-older"));
-    libvirt.blockpool(&["watch-older"]).succeeds();
-    wait_until("the stamp has changed", || libvirt.metadata_now() != snapshot);
-    let saved = libvirt.save();
-    assert_refused(libvirt.launch(Some("restore"), &snapshot), CHANGED);
-    libvirt.launch(Some("restore"), &saved).unwrap();
-}
-
-#[test]
-fn an_idle_vm_keeps_its_disks_through_an_upgrade_from_the_last_release() {
-    let cluster = cluster();
-    let [first, second] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
-    first.start();
-    // That release's daemon kept no such notes.
-    fs::remove_dir_all(cluster.socket(0).with_added_extension("users")).unwrap();
-    cluster.restart(Node::Host(0)).unwrap();
-    assert_refused(second.launch(None, ""), "may be in use");
-    let saved = first.save();
-    wait_until("the disks are detached", || is_detached(&cluster));
-    second.launch(Some("restore"), &saved).unwrap();
-}
-
-#[test]
 fn a_saved_vms_disk_is_deleted_only_by_force() {
     let cluster = cluster();
     let [saved, stopped] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS[host..=host]));
@@ -473,25 +437,6 @@ fn a_guest_that_runs_without_the_call_of_started_outdates_its_save() {
     let newer = libvirt.save();
     assert_refused(libvirt.launch(Some("restore"), &older), CHANGED);
     libvirt.launch(Some("restore"), &newer).unwrap();
-}
-
-#[test]
-fn the_processes_of_an_earlier_version_keep_no_new_ones_from_their_work() {
-    let cluster = cluster();
-    let (libvirt, ledger) = (Libvirt::new(&cluster, 0, &DISKS[..1]), cluster.socket(0).with_added_extension("libvirt"));
-    libvirt.start();
-    // That version's watcher has no lock, and its `retry` locks the folder.
-    let watcher = ledger.join("watcher").join(UUID);
-    libvirt.put(watcher.to_str().unwrap(), "7");
-    libvirt.blockpool(&["watch-older"]).succeeds();
-    assert_ne!(fs::read_to_string(watcher).unwrap(), "7");
-
-    let folder = fs::File::open(ledger).unwrap();
-    folder.lock().unwrap();
-    cluster.kill(Node::Etcd(0)).unwrap();
-    libvirt.release("shutdown");
-    cluster.restart(Node::Etcd(0)).unwrap();
-    wait_until("the disk is detached", || is_detached(&cluster));
 }
 
 #[test]
