@@ -1,6 +1,6 @@
 //! A disk's head, and its name on the array.
 //!
-//! The name is `h2-`, the epoch's number in ten digits, a dash, and 150 bytes in URL-safe Base64. Numbers are
+//! The name is `h3-`, the epoch's number in ten digits, a dash, and 150 bytes in URL-safe Base64. Numbers are
 //! big-endian, and what is absent is zeros.
 //!
 //! | bytes | field |
@@ -22,6 +22,9 @@
 //! and a home writer. The third has whether the owner is alone, whether the epoch inherited a log, and whether the VM
 //! restarts at poweroff. Five bits are spare. An earlier release refuses a head that has one of them, so it may be set only
 //! once the site's floor has been raised.
+//!
+//! An `h2-` name has the same fields. Its hash lacks the `h3` with which the present one begins, and its prefix
+//! says that 0.3.0 made the epoch.
 //!
 //! An `h1-` name is as long, so that it can be renamed on a full array. Its base has its check. Each attachment, the last
 //! writer and the home writer follow a byte with their own flags. The first five flags take the place of the last epoch.
@@ -69,11 +72,12 @@ pub struct Head {
     pub format: HeadFormat,
 }
 
-/// A head is renamed by its name, so it keeps the format in which it was found. New heads have the second.
+/// A head is renamed by its name, so it keeps the format in which it was found. New heads have the third.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HeadFormat {
     First = 1,
     Second = 2,
+    Third = 3,
 }
 
 /// What VMs' managers know of a disk's content. Commands decide by it when to reset the disk.
@@ -179,7 +183,7 @@ impl Head {
             undoes_strays,
             is_alone: false,
             inherits_log: false,
-            format: HeadFormat::Second,
+            format: HeadFormat::Third,
         }
     }
 
@@ -190,7 +194,7 @@ impl Head {
             epoch,
             is_alone: self.is_alone && is_open,
             inherits_log: self.inherits_log && is_open,
-            format: HeadFormat::Second,
+            format: HeadFormat::Third,
             ..self.clone()
         }
     }
@@ -249,9 +253,14 @@ impl Head {
         holders.chain(std::iter::repeat(0)).take(1 + MAX_REPLICAS).for_each(|holder| bytes.put_u64(holder));
         match self.format {
             HeadFormat::First => self.put_first_format(&mut bytes),
-            HeadFormat::Second => self.put_second_format(&mut bytes),
+            HeadFormat::Second | HeadFormat::Third => self.put_second_format(&mut bytes),
         }
-        let check = blake3::hash(&bytes);
+        let mut hasher = blake3::Hasher::new();
+        // Otherwise one changed character would turn a name of the third format into one of the second.
+        if self.format == HeadFormat::Third {
+            hasher.update(b"h3");
+        }
+        let check = hasher.update(&bytes).finalize();
         bytes.put_slice(&check.as_bytes()[..CHECK_BYTES]);
         let fields = URL_SAFE_NO_PAD.encode(&bytes[size_of::<u32>()..]);
         let name = format!("h{}-{:010}-{fields}", self.format as u8, self.epoch.number);
@@ -354,7 +363,8 @@ impl Head {
         };
         let head = match format {
             "h1" => Head::get_first_format(epoch, bytes)?,
-            "h2" => Head::get_second_format(epoch, bytes),
+            "h2" => Head { format: HeadFormat::Second, ..Head::get_second_format(epoch, bytes) },
+            "h3" => Head::get_second_format(epoch, bytes),
             _ => return None,
         };
         Some(Head { tenure, ..head })
@@ -448,6 +458,13 @@ mod tests {
     }
 
     #[test]
+    fn a_successor_of_a_head_of_the_second_format_has_the_same_fields_and_another_check() {
+        let (old, new) = (fullest().name(), fullest().renewed(fullest().epoch).name());
+        assert_eq!((&new[..2], &new[2..200]), ("h3", &old[2..200]));
+        assert!(Head::try_from(HeadName::from(new.replacen("h3", "h2", 1))).is_err());
+    }
+
+    #[test]
     fn a_head_of_the_first_format_keeps_its_name_and_counts_as_used() {
         let name = HeadName::from(
             "h1-0000000012-ASNFZ4mrze8FAAAAAP____8AAAAB_____gAAAAL____9AAAAA_____wAAAAE____-wcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHB6lbAwAAAAAAAAABAAAAAgAAAAAAAAADBf__________AAAABQAAAAAAAAAAAQAAAAAAAAABAAAACwEAAAAAAAAAAAYJJgLL",
@@ -455,7 +472,7 @@ mod tests {
         let old = Head::try_from(name.clone()).unwrap();
         assert_eq!(old.name(), name);
         let (next, marks) = (old.renewed(old.epoch), VmMarks { used: true, ..VmMarks::default() });
-        assert_eq!(next, Head { marks, content_since: 0, ..fullest() });
+        assert_eq!(next, Head { marks, content_since: 0, format: HeadFormat::Third, ..fullest() });
         assert_eq!(next.name().len(), name.len());
     }
 

@@ -260,7 +260,7 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
         inherits_log: !log.pieces.is_empty(),
         switches: plan.switches,
         tenure,
-        format: HeadFormat::Second,
+        format: HeadFormat::Third,
     })
 }
 
