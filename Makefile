@@ -2,9 +2,9 @@
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 export PATH := $(PATH):$(TARGET)/tools/bin
-SCRIPTS_OUTSIDE_CI := cargo build --workspace --all-targets && cargo nextest run --workspace --run-ignored only --test-threads 6 -E
+OUTSIDE_CI := cargo build --workspace --all-targets && cargo nextest run --workspace --run-ignored only --test-threads 6 -E
 
-.PHONY: build demo test quick check check-libvirt check-more scoreboard scoreboard-update lint bench deny deb guest
+.PHONY: build demo test gate quick check check-libvirt check-more scoreboard scoreboard-update lint bench deny deb guest earlier-releases
 
 # Leaves blockpool and blockpool-lab in target/release.
 build:
@@ -18,6 +18,12 @@ demo: build
 test:
 	@scripts/install-tools test
 	scripts/run-tests
+
+# What a merge must pass, in ten minutes. TOPICS='stored upkeep' adds those folders of crates/lab/tests/regressions.
+gate:
+	@scripts/install-tools lint
+	@scripts/install-tools test
+	scripts/gate $(TOPICS)
 
 # For work in progress: the tests that .config/nextest.toml calls quick.
 quick:
@@ -37,15 +43,21 @@ mkdir -p $(TARGET)/$(1) && git archive $(2) | tar -x -C $(TARGET)/$(1)
 cd $(TARGET)/$(1) && cargo build --release --target-dir target $(3)
 endef
 
-# Migrations, saves and restores under real libvirt and QEMU: see docs/libvirt.md. Needs root.
-check-libvirt: build guest
-	BLOCKPOOL_BIN=$(TARGET)/release check/libvirt/run
-	$(SCRIPTS_OUTSIDE_CI) 'binary(scripts) & test(libvirt::)'
-
-# The other scripts of known bugs that CI leaves out. Some upgrade a site of 0.2.0. Needs root.
-check-more: guest
+# Some of the scripts that CI leaves out upgrade a site of 0.2.0 or of the preview.
+check-libvirt check-more: export BLOCKPOOL_OLD = $(TARGET)/0.2.0/target/release
+check-libvirt check-more: export BLOCKPOOL_PREVIEW = $(TARGET)/preview/target/release
+earlier-releases:
 	$(call build-earlier,0.2.0,d766f73,-p blockpool)
-	export BLOCKPOOL_OLD=$(TARGET)/0.2.0/target/release && $(SCRIPTS_OUTSIDE_CI) 'binary(scripts) - test(libvirt::)'
+	$(call build-earlier,preview,f518cb3a,-p blockpool -p blockpool-lab)
+
+# Migrations, saves and restores under real libvirt and QEMU: see docs/libvirt.md. Needs root.
+check-libvirt: build guest earlier-releases
+	BLOCKPOOL_BIN=$(TARGET)/release check/libvirt/run
+	$(OUTSIDE_CI) 'binary(scripts) & test(libvirt::)'
+
+# The other scripts that CI leaves out, and the simulator's seeds that are expected to fail. Needs root.
+check-more: guest earlier-releases
+	$(OUTSIDE_CI) '(binary(scripts) - test(libvirt::)) | binary(seeds)'
 
 # Plays the lab's loads in virtual time, and fails if a figure is far from the one in docs/scoreboard.md.
 scoreboard:
@@ -69,6 +81,7 @@ lint:
 bench:
 	@scripts/install-tools build
 	cargo bench --workspace --bench '*'
+	cargo build --workspace --all-targets && cargo nextest run --workspace --run-ignored only --no-capture membership_costs
 
 # The dependencies' licences, sources and advisories. The last needs the internet: leave it out with CHECKS='licenses bans sources'.
 deny:

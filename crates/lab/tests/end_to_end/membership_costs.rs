@@ -79,7 +79,7 @@ async fn misled_by_stall(cluster: &Cluster, all: &[Membership], stall: Duration)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 6)]
-#[ignore]
+#[ignore = "a measurement, which `make bench` runs"]
 async fn membership_costs() {
     let hosts: usize = std::env::var("HOSTS").map_or(120, |hosts| hosts.parse().unwrap());
     let cluster = Cluster::start();

@@ -1,0 +1,9 @@
+# shellcheck shell=bash disable=SC2034 # The scripts that source this use them.
+# The kinds of test, as nextest's filters.
+
+clockless='package(/^blockpool-(block|disk|fuzz|host|pool|sim|store|workload)$/)'
+check='binary(check)'
+nfs='test(/^nfs::every_scene/)'
+commands='binary(interrupted_commands)'
+# These judge how long something takes.
+timed='test(::timed::) | test(the_latency_and_the_ceiling_are_what_they_are_set_to)'
