@@ -14,3 +14,5 @@ loses that, and in the other it doesn't flush. They leave the same bytes on ever
 | The peers' own disks | It adds their flush to each round trip, and the same loss then only takes more failed disks |
 
 A daemon could tell etcd that it has not found its predecessor's file, so that the reopen says that it can't check. That leaves a disk which stops at the last moment, and was not tried.
+
+**Later** it got [the safest behaviour that is possible](../limits-of-copies-and-witnesses.md).

@@ -95,12 +95,17 @@ impl Trials {
             // Its doubt passes on to any directory but the one that it had replaced.
             return former.comparison.clone().filter(|it| !has_visit(new, it.trial).unwrap_or(false));
         }
+        let has_other_marker =
+            former.marker.zip(new.marker).is_some_and(|(former, new)| !former.may_be_same_file(&new));
         let (former, new) = (former.clone(), Directory::open(&new.path(), new.generation).ok()?);
         let (differs, trial) = (Arc::<OnceLock<bool>>::default(), VisitId(rand::random()));
-        let comparison = Comparison { trial, began: Instant::now(), differs: differs.clone() };
+        let comparison = Comparison { trial, began: Instant::now(), differs: differs.clone(), has_other_marker };
         let compare = move || {
-            let is_made = File::create_new(former.join(visit_file(trial))).is_ok();
-            if !*differs.get_or_init(|| is_made && matches!(has_visit(&new, trial), Ok(false))) {
+            let is_other = match File::create_new(former.join(visit_file(trial))) {
+                Ok(_) => has_visit(&new, trial).map_or(has_other_marker, |is_seen| !is_seen),
+                Err(_) => has_other_marker,
+            };
+            if !*differs.get_or_init(|| is_other) {
                 _ = former.remove(&visit_file(trial));
             }
         };
@@ -141,8 +146,8 @@ fn weigh(sighting: Sighting, directory: &Directory, was_denied: bool, others: &d
 }
 
 pub(super) fn may_be_other_folder(directory: &Directory) -> bool {
-    let Some(Comparison { began, differs, .. }) = &directory.comparison else { return false };
-    differs.get().copied().unwrap_or_else(|| began.elapsed() < FORMER_ANSWERS_WITHIN)
+    let Some(Comparison { began, differs, has_other_marker, .. }) = &directory.comparison else { return false };
+    differs.get().copied().unwrap_or_else(|| *has_other_marker || began.elapsed() < FORMER_ANSWERS_WITHIN)
 }
 
 impl Verdict {

@@ -30,6 +30,9 @@ pub enum Command {
         // join. Use it when no old host will come back (journal/init-and-join.md).
         #[arg(long)]
         recover: bool,
+        /// With --recover: go on from this folder, although a new machine can't tell whether it is an older copy
+        #[arg(long, requires = "recover")]
+        allow_older: bool,
         #[command(flatten)]
         host: HostOptions,
     },

@@ -4,7 +4,7 @@ use super::arguments::{HostOptions, USUAL_VALIDITY, parse_validity};
 use super::invitation::{Invitation, authority, invite};
 use super::machine::{Machine, ensure_mounted, ensure_same};
 use super::services;
-use crate::commands::{Consent, Operator, init_array, recover};
+use crate::commands::{Consent, Operator, ensure_is_latest, init_array, recover};
 use anyhow::{Result, ensure};
 use blockpool_array::Array;
 use blockpool_array::notices::Notices;
@@ -14,11 +14,16 @@ use blockpool_config::{Config, Managed, RedoConfig, Seat};
 use blockpool_disk::MAX_REPLICAS;
 use std::net::IpAddr;
 
-pub async fn init(address: IpAddr, replicas: Option<usize>, recovers: bool, options: &HostOptions) -> Result<String> {
+pub async fn init(
+    address: IpAddr,
+    replicas: Option<usize>,
+    recovery: Option<Consent>,
+    options: &HostOptions,
+) -> Result<String> {
     let machine = Machine::take(address)?;
     let config = match machine.present_set_up()? {
         Some((config, _)) => config,
-        None => set_up(&machine, replicas, recovers, options).await?,
+        None => set_up(&machine, replicas, recovery, options).await?,
     };
     ensure_same(&config, Some(address), replicas, options)?;
     // A repeated run may come after a reboot. Only the folder that the first run took for the array has the authority.
@@ -26,8 +31,8 @@ pub async fn init(address: IpAddr, replicas: Option<usize>, recovers: bool, opti
     authority(&config)?;
     services::start(services::ETCD)?;
     services::wait_for_seat(&machine.managed).await?;
-    if recovers {
-        recover(&config, Consent { abandon_hosts: true, has_new_authority: true, ..Consent::default() }).await?;
+    if let Some(consent) = recovery {
+        recover(&config, Consent { abandon_hosts: true, has_new_authority: true, ..consent }).await?;
     } else {
         init_array(&config, false).await?;
     }
@@ -40,7 +45,12 @@ pub async fn init(address: IpAddr, replicas: Option<usize>, recovers: bool, opti
     Ok(format!("{name} is running. On each other host, within {USUAL_VALIDITY}, run:\n\n{command}"))
 }
 
-async fn set_up(machine: &Machine, replicas: Option<usize>, recovers: bool, options: &HostOptions) -> Result<Config> {
+async fn set_up(
+    machine: &Machine,
+    replicas: Option<usize>,
+    recovery: Option<Consent>,
+    options: &HostOptions,
+) -> Result<Config> {
     let cluster = Invitation {
         vault_secret: Secret::draw(),
         endpoints: vec![Managed::client_url_at(machine.managed.address)],
@@ -51,7 +61,7 @@ async fn set_up(machine: &Machine, replicas: Option<usize>, recovers: bool, opti
     let mut config = machine.plan(options, &cluster).await?;
     let array = Array::new(&config.array, None);
     let former = array.read_marker().await?;
-    let is_marked = former.is_some();
+    let (is_marked, recovers) = (former.is_some(), recovery.is_some());
     ensure!(
         recovers || !is_marked,
         "this array has a cluster; run `blockpool invite` on one of its hosts to join it, or if they are all gone for \
@@ -59,6 +69,9 @@ async fn set_up(machine: &Machine, replicas: Option<usize>, recovers: bool, opti
     );
     ensure!(is_marked || !recovers, "there is no array's marker here, so nothing to recover; check the mount");
     let notices = former.map(|former| Notices::new(array, former));
+    if let Some(notices) = notices.as_ref().filter(|_| recovery.is_some_and(|consent| !consent.allow_older)) {
+        ensure_is_latest(notices, machine.managed.trace()?).await?;
+    }
     let records = match &notices {
         Some(notices) => notices.certificates().await?,
         None => Vec::new(),

@@ -10,7 +10,7 @@ use bytesize::{GIB, MIB};
 use procfs::{Current, Meminfo};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use std::fs::{self, File};
-use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
@@ -122,16 +122,16 @@ impl Machine {
     }
 
     fn usual_host(&self) -> Result<HostConfig> {
-        let at = |port| SocketAddr::new(self.managed.address, port);
         Ok(HostConfig {
             name: machine_name(),
             domain: None,
             memory: (Meminfo::current()?.mem_total / 4 / MIB * MIB).min(MOST_USUAL_MEMORY_BYTES),
-            listen: at(HOST_PORT),
+            listen: SocketAddr::new(self.managed.address, HOST_PORT),
             advertise: None,
             nbd_socket: NBD_SOCKET.into(),
             nbd_listen: None,
-            metrics_listen: Some(at(METRICS_PORT)),
+            // The page names disks and tokens, and has no authentication.
+            metrics_listen: Some((Ipv4Addr::LOCALHOST, METRICS_PORT).into()),
             sharing: true,
             prewarm: true,
             clock_may_stop: None,

@@ -14,6 +14,7 @@ mod services;
 pub use arguments::Command;
 pub use invitation::authority;
 
+use crate::commands::Consent;
 use anyhow::{Result, ensure};
 use arguments::EtcdCommand;
 use blockpool_config::{Config, DEFAULT_PATH};
@@ -28,8 +29,9 @@ pub async fn run(command: Command, config: &Path) -> Result<Option<String>> {
         );
     }
     match command {
-        Command::Init { address, replicas, recover, host } => {
-            init::init(address, replicas, recover, &host).await.map(Some)
+        Command::Init { address, replicas, recover, allow_older, host } => {
+            let recovery = recover.then(|| Consent { allow_older, ..Consent::default() });
+            init::init(address, replicas, recovery, &host).await.map(Some)
         }
         Command::Join { token, address, host } => join::join(&token.parse()?, address, &host).await.map(Some),
         Command::Invite { valid_for } => invitation::invite(&Config::load(config)?, valid_for).await.map(Some),
