@@ -289,6 +289,11 @@ pub enum ImageCommand {
         // base. Use it once the disk that the refusal names is known to be no overlay (journal/overlays.md).
         #[arg(long)]
         ignore_overlays: bool,
+        /// Go ahead although a saved VM reads it
+        // Gains a way out once a save is gone, which no hook tells. Off, since that VM could not be restored. Use it when
+        // the refusal names it (journal/one-guard-for-discards.md).
+        #[arg(long)]
+        force: bool,
     },
     /// Forget an image and keep its volume; refused while it has clones, overlays or clients
     ///
@@ -300,6 +305,10 @@ pub enum ImageCommand {
         // As for `image delete` (journal/overlays.md).
         #[arg(long)]
         ignore_overlays: bool,
+        /// Go ahead although a saved VM reads it
+        // As for `image delete` (journal/one-guard-for-discards.md).
+        #[arg(long)]
+        force: bool,
     },
 }
 
@@ -483,8 +492,8 @@ pub enum DiskCommand {
     },
     /// Make a disk from a snapshot of the array's folder
     ///
-    /// The disk is as after a power cut at the snapshot's instant, and has the settings that it had then, but for
-    /// auto-reset. If its image is gone, that is restored too. The snapshot is only read, and a name that is in use is refused.
+    /// The disk is as after a power cut at the snapshot's instant, and has the settings that it had then.
+    /// If its image is gone, that is restored too. The snapshot is only read, and a name that is in use is refused.
     #[command(mut_arg("from", |from| from.required(true)))]
     Restore {
         /// The disk's name in the snapshot
@@ -495,6 +504,10 @@ pub enum DiskCommand {
         /// Take the content from this one of the disk's own snapshots
         #[arg(long, value_name = "NAME")]
         snapshot: Option<String>,
+        /// Whether the new disk has auto-reset, which discards the restored content at its VM's next boot. If the disk had
+        /// it, --as and --snapshot need this choice
+        #[arg(long, value_name = "SWITCH")]
+        auto_reset: Option<Switch>,
         #[command(flatten)]
         from: FolderArguments,
         #[command(flatten)]
@@ -510,7 +523,7 @@ pub enum DiskCommand {
         #[arg(long)]
         json: bool,
     },
-    /// Delete disks, with their folders and volumes; refused for one that is attached or being read
+    /// Delete disks, with their folders and volumes; refused for one that is attached, is being read or has snapshots
     ///
     /// It also deletes a disk that is waiting, or whose folder is lost. After an interruption, run the same command
     /// again. For a name that is half adopted or half released, it frees the name and keeps the volume.
@@ -518,7 +531,8 @@ pub enum DiskCommand {
         /// The disks' names
         #[arg(value_name = "NAME", required = true)]
         names: Vec<String>,
-        /// Delete a disk that is attached, read, saved or under an overlay too, unless a token is in use or its hosts don't answer
+        /// Delete a disk that has snapshots, or is attached, read, saved or under an overlay too, unless a token is in use or
+        /// its hosts don't answer
         // Gains a way out for a disk that can be neither detached nor reopened. Off, since a VM may be about to start
         // on the disk. Use it when the refusal names it (journal/making-and-removing-disks.md).
         #[arg(long)]
@@ -533,13 +547,14 @@ pub enum DiskCommand {
         /// The disks' names
         #[arg(value_name = "NAME", required_unless_present = "clones_of")]
         names: Vec<String>,
-        /// Every layered clone of this image
+        /// Every layered clone of this image that has auto-reset or has not been written. The others are named, and skipped
         #[arg(long, value_name = "IMAGE", conflicts_with = "names")]
         clones_of: Option<String>,
         /// The image that they are to be clones of from now on
         #[arg(long, value_name = "IMAGE")]
         to: Option<String>,
-        /// Reset an attached disk too, unless it is in use or its host doesn't answer. Its attachments end
+        /// Reset an attached disk too, unless it is in use or its host doesn't answer. Its attachments end. With --clones-of,
+        /// also discard the written clones that have no auto-reset
         // Saves a detach for each VM that has died with its host. Off, since a VM may be about to start on the
         // disk. Use it when those VMs are known to have ended (journal/resetting-disks.md).
         #[arg(long)]

@@ -1,7 +1,7 @@
 //! The commands for a disk's snapshots. Their doc comments are the help text and the manual.
 
-use super::print;
-use crate::commands::{IfAttached, Operator, SnapshotRow};
+use super::{forced, print};
+use crate::commands::{Operator, SnapshotRow};
 use anyhow::Result;
 use clap::Subcommand;
 use std::time::{Duration, UNIX_EPOCH};
@@ -42,6 +42,11 @@ pub enum SnapshotCommand {
         disk: String,
         /// The snapshot's name or pinned name
         name: String,
+        /// Go ahead although a saved VM reads it
+        // Gains a way out once a save is gone, which no hook tells. Off, since that VM could not be restored. Use it when
+        // the refusal names it (journal/one-guard-for-discards.md).
+        #[arg(long)]
+        force: bool,
     },
     /// Take a disk back to a snapshot, and discard what it holds now; refused while it is attached
     ///
@@ -76,14 +81,12 @@ pub async fn run(operator: &Operator, command: SnapshotCommand) -> Result<()> {
                 print::text(&print::table(header, rows.into_iter().map(cells)))
             };
         }
-        SnapshotCommand::DeleteSnapshot { disk, name } => {
-            if !operator.delete_snapshot(&disk, &name).await? {
+        SnapshotCommand::DeleteSnapshot { disk, name, force } => {
+            if !operator.delete_snapshot(&disk, &name, forced(force)).await? {
                 print::text(&format!("disk {disk} has no snapshot {name:?}"));
             }
         }
-        SnapshotCommand::Revert { disk, name, force } => {
-            operator.revert_disk(&disk, &name, if force { IfAttached::Proceed } else { IfAttached::Refuse }).await?
-        }
+        SnapshotCommand::Revert { disk, name, force } => operator.revert_disk(&disk, &name, forced(force)).await?,
     }
     Ok(())
 }

@@ -74,14 +74,6 @@ pub enum Handover {
     To(Token),
 }
 
-/// What a command that discards a disk's content does about a disk that is attached.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum IfAttached {
-    Refuse,
-    /// Unless a host has a client of it.
-    Proceed,
-}
-
 impl Operator {
     /// Unless it is incoming, no write of an earlier attachment lands after this has returned (A2).
     pub async fn attach(&self, disk: &str, options: AttachOptions) -> Result<Attached> {

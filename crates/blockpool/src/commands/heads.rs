@@ -37,8 +37,12 @@ impl<'a> Glance<'a> {
 
     /// Whether the array is known to stand in for the head's holders: by a whole rescue file (S9), or a lone owner's base (S15).
     pub async fn is_rescued(&self, disk: DiskId, head: &Head) -> bool {
-        let io = Storage::of(self.array);
-        head.is_alone || matches!(self.ask(blockpool_store::has_rescue(&io, disk, head.epoch)).await, Some(Ok(true)))
+        head.is_alone || self.has_rescue(disk, head).await == Some(true)
+    }
+
+    /// None if the array can't tell in time.
+    pub async fn has_rescue(&self, disk: DiskId, head: &Head) -> Option<bool> {
+        self.ask(blockpool_store::has_rescue(&Storage::of(self.array), disk, head.epoch)).await?.ok()
     }
 
     /// Whether the folder has files of a later epoch than this head's. None if it can't be listed.

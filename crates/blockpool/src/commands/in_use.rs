@@ -120,7 +120,14 @@ impl Operator {
                 return Ok(false);
             }
         }
-        Ok(head.owner().is_some() && !head.is_alone && !Glance::at(&self.array).is_rescued(disk, head).await)
+        if head.owner().is_none() || head.is_alone {
+            return Ok(false);
+        }
+        match Glance::at(&self.array).has_rescue(disk, head).await {
+            Some(has_rescue) => Ok(!has_rescue),
+            None if self.heads_of(disk).await?.on_array.is_none() => Ok(true),
+            None => bail!("the array can't tell in time whether a VM may come back to this disk; run this again"),
+        }
     }
 
     pub(super) async fn in_use(&self, disk: &str, head: &Head, limit: Duration) -> Result<InUse> {

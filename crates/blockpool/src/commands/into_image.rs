@@ -2,9 +2,10 @@
 //!
 //! As in a release, the disk is judged while it is closed, and the rename to the last head fails if it has been opened since.
 
+use super::discard::{Force, Guard, Loss, may_discard};
 use super::folders::open_closed;
 use super::stored::own_snapshot_for;
-use super::{FromDisk, IfAttached, Operator, Overlays};
+use super::{FromDisk, Operator, Overlays};
 use anyhow::{Result, ensure};
 use blockpool_block::DiskRecord;
 use blockpool_cluster::etcd::Fate;
@@ -24,26 +25,27 @@ impl Operator {
                 Ok(closed) => closed,
                 Err(refusal) => {
                     if self.is_intact(name).await? {
-                        self.remove_image(image, Fate::Deleted, overlays).await?;
+                        self.remove_image(image, Fate::Deleted, overlays, Force::No).await?;
                     }
                     return Err(refusal);
                 }
             };
             let heads = self.heads_of(disk.id).await?;
             if heads.current() == Some(&closed) {
-                self.end_disk(disk.id, &heads, None).await?;
+                self.end_disk(may_discard(Loss::CopiedDisk { disk: &disk, head: &closed }).await?, &heads, None)
+                    .await?;
             }
         }
         let found = self.find_name(name).await?.filter(|found| found.named.identity() == disk.identity());
         let Some(found) = found else { return Ok(()) };
-        self.delete_name(found, IfAttached::Refuse).await
+        self.delete_name(found, &Guard::new(self, Force::No).await?).await
     }
 
     /// Any later write then needs a new attachment, which the head shows.
     async fn detach_for_copy(&self, disk: &DiskRecord, image: &str) -> Result<(Head, Description)> {
         loop {
             let (head, description) = self.look_up(disk).await?;
-            self.ensure_unused(disk, &head, IfAttached::Proceed).await?;
+            self.ensure_known_unused(&disk.name, &head).await?;
             ensure!(
                 description.snapshots.iter().all(|snapshot| snapshot.name == own_snapshot_for(image)),
                 "an image can't hold the snapshots of disk {0}; delete those that `blockpool disk snapshots {0}` lists",

@@ -5,6 +5,7 @@
 
 use super::Operator;
 use super::contacts::name_of;
+use super::discard::MayDiscard;
 use anyhow::{Context, Result, bail};
 use blockpool_block::{Attachment, DiskId, FolderError, FolderOp, FolderReply, SessionId, VolumeId};
 use blockpool_disk::{Head, Tenure, Witness};
@@ -56,10 +57,10 @@ impl Operator {
     }
 
     /// Does nothing if the head has changed since it was read, so read it again afterwards. It ends any attachment.
-    pub(super) async fn end_disk(&self, disk: DiskId, heads: &Heads, heir: Option<VolumeId>) -> Result<()> {
+    pub(super) async fn end_disk(&self, may: MayDiscard, heads: &Heads, heir: Option<VolumeId>) -> Result<()> {
         let Some(newest) = heads.newest() else { return Ok(()) };
         self.fence_home_writer(newest).await?;
-        self.replace_head(disk, heads.on_array.as_ref(), last_after(newest, heir)?).await.map(drop)
+        self.replace_head(may.disk(), heads.on_array.as_ref(), last_after(newest, heir)?).await.map(drop)
     }
 
     /// Gives a closed disk another closed head, so that no command can end it that has read this one. None if the head

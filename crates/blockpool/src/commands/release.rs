@@ -4,6 +4,7 @@
 //! opened since, so no write can be missing. Until that rename the disk is as it was.
 
 use super::claims::{Settled, busy};
+use super::discard::{Loss, may_discard};
 use super::folders::{compare_home, copy_to_volume, open_closed};
 use super::last_head::{Heads, heir_of};
 use super::{Operator, notice};
@@ -182,7 +183,7 @@ impl Operator {
             return Ok(false);
         }
         let heir = heir.context("it stays a disk")?;
-        self.end_disk(disk.id, &heads, Some(heir)).await?;
+        self.end_disk(may_discard(Loss::CopiedDisk { disk, head: read }).await?, &heads, Some(heir)).await?;
         let names_it = |heads: Heads| heads.newest().is_some_and(|last| heir_of(last) == heir);
         self.heads_of(disk.id).await.map(names_it)
     }

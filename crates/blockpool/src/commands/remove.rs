@@ -1,16 +1,17 @@
 //! Removing an image: take the name away first, then clear up on the array, then free the name.
 
 use super::claims::{Settled, busy};
-use super::delete::volume_is_kept;
+use super::delete::{ensure_in_sight, volume_is_kept};
+use super::discard::{Force, Guard, Loss, MayDiscard, may_discard};
 use super::{Operator, Overlays, notice, some_of};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::Mishap;
 use blockpool_block::Image;
-use blockpool_cluster::etcd::{Claim, Fate, Name, Named};
+use blockpool_cluster::etcd::{Claim, Claimed, Fate, Name, Named};
 
 impl Operator {
-    /// Refused while it has clones, overlays or clients. This also clears what an interrupted command has left.
-    pub async fn remove_image(&self, name: &str, asked: Fate, overlays: Overlays) -> Result<()> {
+    /// Refused while it has clones, overlays, clients or saved readers. This also clears what an interrupted command has left.
+    pub async fn remove_image(&self, name: &str, asked: Fate, overlays: Overlays, force: Force) -> Result<()> {
         self.array.probe().await?;
         let mut found = self.existing(name).await?;
         let identity = found.named.identity();
@@ -18,7 +19,9 @@ impl Operator {
         let done = loop {
             let done = match &found.named {
                 Named::Disk(_) => bail!("{name} is a disk, not an image"),
-                Named::Image(image) => self.remove_unless_needed(&found, image, fate, overlays).await?.then_some(fate),
+                Named::Image(image) => {
+                    self.remove_unless_needed(&found, image, fate, overlays, force).await?.then_some(fate)
+                }
                 Named::Claimed(left) if (left.fate, fate) == (Fate::Deleted, Fate::Kept) => {
                     return Err(busy(name, left));
                 }
@@ -42,11 +45,19 @@ impl Operator {
     ///
     /// Hosts count a client before they look its export up, so the second check sees every one that found the image.
     /// One that has come and gone may have made an overlay.
-    async fn remove_unless_needed(&self, found: &Name, image: &Image, fate: Fate, overlays: Overlays) -> Result<bool> {
+    async fn remove_unless_needed(
+        &self,
+        found: &Name,
+        image: &Image,
+        fate: Fate,
+        overlays: Overlays,
+        force: Force,
+    ) -> Result<bool> {
         if fate == Fate::Deleted {
-            self.ensure_in_sight(&found.name).await?;
+            ensure_in_sight(&self.array, &found.name).await?;
         }
-        self.ensure_unneeded(image, overlays).await?;
+        let ask = async || may_discard(Loss::Image { guard: &Guard::new(self, force).await?, image, overlays }).await;
+        ask().await?;
         // An etcd that has gone back may have missed a reset to this image.
         let layered = self.etcd.disks().await?.into_iter().filter(|disk| disk.home.is_none());
         self.ensure_no_folder_needs(&self.try_to_update_records(layered).await, image).await?;
@@ -59,14 +70,21 @@ impl Operator {
             self.ensure_unchanged(image).await.context(way_out)?;
         }
         let Some(claimed) = self.etcd.claim_image(found, fate).await? else { return Ok(false) };
-        if let Err(needed) = self.ensure_unneeded(image, overlays).await {
-            self.etcd.publish_image(&claimed, image.clone()).await?;
-            return Err(needed);
+        match ask().await {
+            Ok(may) => self.clear_image(may, &claimed, image).await.map(|()| true),
+            Err(needed) => {
+                self.etcd.publish_image(&claimed, image.clone()).await?;
+                Err(needed)
+            }
         }
-        self.claims().clear(&claimed).await.map(|()| true)
     }
 
-    async fn ensure_unneeded(&self, image: &Image, overlays: Overlays) -> Result<()> {
+    async fn clear_image(&self, may: MayDiscard, claimed: &Claimed, image: &Image) -> Result<()> {
+        assert_eq!(may.subject(), image.volume.id);
+        self.claims().clear(claimed).await
+    }
+
+    pub(super) async fn ensure_unneeded(&self, image: &Image, overlays: Overlays) -> Result<()> {
         let holders = self.holders_of(image).await?;
         let (name, clones) = (&image.volume.name, self.etcd.count_clones(image.id).await?);
         ensure!(clones == 0, "image {name} is in use by {clones} clones; delete or release them first");

@@ -1,7 +1,7 @@
 //! Takes layered disks back to their image, or on to another (D12, D15).
 
-use super::alter::{FirstLook, Tries};
-use super::attach::IfAttached;
+use super::alter::Tries;
+use super::discard::{FirstLook, Force, Guard, Loss, MayDiscard, may_discard};
 use super::records::Reading;
 use super::{Operator, first_failure, notice};
 use anyhow::{Context, Result, bail, ensure};
@@ -19,7 +19,14 @@ pub enum Selection {
     ClonesOf(String),
 }
 
-/// What becomes of one disk.
+/// What is to become of one disk.
+enum Verdict {
+    Now(MayDiscard),
+    Later,
+    Never,
+}
+
+/// What has become of it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Reset {
     Now,
@@ -32,35 +39,38 @@ impl Operator {
     /// Discards all that these disks have written. If one is refused, the others are still reset.
     ///
     /// A disk is never taken from a running or saved VM. If it has auto-reset, it gets the image once that VM has shut down.
-    pub async fn reset_disks(&self, selection: &Selection, to: Option<&str>, if_attached: IfAttached) -> Result<()> {
+    pub async fn reset_disks(&self, selection: &Selection, to: Option<&str>, force: Force) -> Result<()> {
         let (disks, parent) = self.selected(selection).await?;
         let image = if let Some(name) = to { Some(self.image_to_clone(name).await?) } else { None };
         if let Some(image) = &image {
             self.prepare_for_clones(image).await;
         }
-        let saves = self.saves_to_spare(if_attached).await?;
+        let guard = &Guard::new(self, force).await?;
         let reset = async |disk: &DiskRecord| {
-            let first = FirstLook::default();
-            let ensure_free = async |head: &Head| {
-                self.ensure_no_saved_reader(&disk.name, &saves).await?;
-                self.ensure_may_discard(disk, head, if_attached, &first).await
+            let first = &FirstLook::default();
+            let ask = async |head: &Head| match selection {
+                Selection::Named(_) => may_discard(Loss::Content { guard, disk, head, first }).await,
+                Selection::ClonesOf(_) => may_discard(Loss::ContentOfClone { guard, disk, head, first }).await,
             };
-            let judge = async |head: &Head| match ensure_free(head).await {
-                Ok(()) => Ok(Reset::Now),
-                Err(_) if head.switches.auto_reset && image.is_some() => Ok(Reset::Later),
-                Err(in_use) => Err(in_use),
+            // Even if it is forced, since only the next boot shows an overlay that nobody could note.
+            let can_wait = |head: &Head| head.switches.auto_reset && image.is_some();
+            let judge = async |head: &Head| match ask(head).await {
+                Ok(may) if head.attachments.is_empty() || !can_wait(head) => Ok(Verdict::Now(may)),
+                Ok(_) => Ok(Verdict::Later),
+                Err(_) if can_wait(head) => Ok(Verdict::Later),
+                Err(refusal) => Err(refusal),
             };
             // The record that selected the disk may have been behind its folder.
             let judge_if_selected = async |head: &Head, record: &DiskRecord| {
                 let is_selected = parent
                     .is_none_or(|parent| record.origin.iter().chain(&record.next_origin).any(|it| it.id == parent));
-                if is_selected { judge(head).await } else { Ok(Reset::Never) }
+                if is_selected { judge(head).await } else { Ok(Verdict::Never) }
             };
-            self.reset(disk, image.as_ref(), judge_if_selected).await
+            (disk.name.clone(), self.reset(disk, image.as_ref(), judge_if_selected).await)
         };
         let bar = self.disk_bar("resetting", disks.len());
         let resets = stream::iter(Vec::from_iter(disks.iter().map(reset))).buffer_unordered(DISKS_AT_ONCE);
-        let results: Vec<Result<Reset>> = resets.inspect(|_| bar.inc(1)).collect().await;
+        let (names, results): (Vec<_>, Vec<Result<Reset>>) = resets.inspect(|_| bar.inc(1)).unzip().await;
         bar.finish_and_clear();
         let [now, later] =
             [Reset::Now, Reset::Later].map(|kind| results.iter().flatten().filter(|it| **it == kind).count());
@@ -68,6 +78,15 @@ impl Operator {
             notice(&format!("disks that are reset: {now}; that will be once their VMs have shut down: {later}"));
         } else if let Selection::ClonesOf(_) = selection {
             notice(&format!("disks that are reset: {now}"));
+        }
+        let skipped =
+            Vec::from_iter(names.iter().zip(&results).filter_map(|(name, it)| Some((name, it.as_ref().err()?))));
+        if parent.is_some() && skipped.len() > 1 {
+            skipped.iter().for_each(|(name, why)| notice(&format!("skipped {name}: {why:#}")));
+            let warning =
+                if force == Force::No { ", and --force would also discard those that keep their data" } else { "" };
+            let (name, why) = skipped[0];
+            bail!("the rollout has skipped {} disks{warning}; the first is {name}: {why:#}", skipped.len());
         }
         first_failure(results.into_iter().map(|result| result.map(drop)).collect())
     }
@@ -115,7 +134,10 @@ impl Operator {
             return Ok(false);
         }
         let judge = async |head: &Head, record: &DiskRecord| {
-            Ok(if has_auto_reset(head, record) && is_due(head, record).await? { Reset::Now } else { Reset::Never })
+            if !(has_auto_reset(head, record) && is_due(head, record).await?) {
+                return Ok(Verdict::Never);
+            }
+            may_discard(Loss::ContentByAutoReset { disk: record, head }).await.map(Verdict::Now)
         };
         Ok(self.reset(&disk, None, judge).await? == Reset::Now)
     }
@@ -137,7 +159,7 @@ impl Operator {
         &self,
         disk: &DiskRecord,
         to: Option<&Image>,
-        judge: impl AsyncFn(&Head, &DiskRecord) -> Result<Reset>,
+        judge: impl AsyncFn(&Head, &DiskRecord) -> Result<Verdict>,
     ) -> Result<Reset> {
         let mut tries = Tries::default();
         loop {
@@ -147,15 +169,15 @@ impl Operator {
             // Only an auto-reset follows a rollout later. On another disk, an interrupted command has left this.
             record.next_origin.take_if(|_| !head.switches.auto_reset);
             let verdict = judge(&head, &record).await.map_err(|refusal| tries.explain(refusal, disk, &head))?;
-            if verdict == Reset::Never {
+            if let Verdict::Never = verdict {
                 self.write_record(&stored, record, None).await?;
-                return Ok(verdict);
+                return Ok(Reset::Never);
             }
             let image = ensure_can_be_reset(&record, to)?.clone();
             let added = record.images().all(|held| held != image.id).then_some(&image);
             record.next_origin = Some(image.clone());
             let hold = Hold::Reset { image: image.id, seen: head.attachments_since };
-            if verdict == Reset::Now && !record.holds.contains(&hold) {
+            if matches!(verdict, Verdict::Now(_)) && !record.holds.contains(&hold) {
                 record.holds.push(hold);
             }
             if !self.write_record(&stored, record, added).await? {
@@ -164,12 +186,12 @@ impl Operator {
                 continue;
             }
             let change = Change::Reset { origin: Some(image) };
-            if verdict == Reset::Later {
+            let Verdict::Now(may) = verdict else {
                 let unsaved = || format!("only etcd knows of the rollout to disk {}, so run this again", disk.name);
-                return self.save_rollout(disk).await.map(|()| verdict).with_context(unsaved);
-            }
-            if self.try_to_alter(disk, change, &head).await?.is_some() {
-                return Ok(verdict);
+                return self.save_rollout(disk).await.map(|()| Reset::Later).with_context(unsaved);
+            };
+            if self.try_to_discard(may, disk, change).await? {
+                return Ok(Reset::Now);
             }
             tries.note(&head);
         }

@@ -1,7 +1,6 @@
 //! Grows a disk: first its home volume, then its folder, and then its record (D12, D15). Each step is safe to repeat.
 
 use super::Operator;
-use super::attach::IfAttached;
 use super::limits::{SECTOR_BYTES, check_size};
 use super::records::follow_folder;
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -46,7 +45,7 @@ impl Operator {
             ensure!(is_unchanged, "another command has resized disk {name} meanwhile; see `blockpool disk list`");
             return Err(error.context(format!("can't resize disk {name}")));
         }
-        let grown = follow_folder(disk.clone(), &self.alter_disk(&disk, change, IfAttached::Proceed).await?);
+        let grown = follow_folder(disk.clone(), &self.alter_disk(&disk, change).await?);
         let hosts = self.contacts.members().await?;
         let attached = hosts.values().filter(|host| head.attachments.iter().any(|it| it.host == host.member.id.host));
         join_all(Vec::from_iter(attached.map(|host| self.announce(host.address, grown.clone())))).await;

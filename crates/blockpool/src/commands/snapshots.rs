@@ -2,11 +2,13 @@
 //!
 //! Hosts are given a snapshot's pinned name. So a change that is late, or is sent again, touches no other of that name.
 
-use super::alter::FirstLook;
+use super::Operator;
+use super::alter::Tries;
+use super::discard::{FirstLook, Force, Guard, Loss, MayDiscard, may_discard};
 use super::folders::{CheckedImage, Storage, open_snapshot, unreadable_in_image};
-use super::{IfAttached, Operator};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::{DiskRecord, Image};
+use blockpool_disk::Head;
 use blockpool_store::{Change, Description, Snapshot, View};
 use serde::Serialize;
 use std::time::UNIX_EPOCH;
@@ -49,10 +51,14 @@ impl Operator {
     }
 
     /// Says whether there was one. If not, it still finishes what an interrupted run has left.
-    pub async fn delete_snapshot(&self, disk: &str, name: &str) -> Result<bool> {
+    pub async fn delete_snapshot(&self, disk: &str, name: &str, force: Force) -> Result<bool> {
         let disk = self.disk(disk).await?;
-        match self.find_snapshot(&disk, name).await? {
-            Some(pinned) => self.remove_snapshot(&disk, pinned).await.map(|()| true),
+        match self.look_up(&disk).await?.1.snapshot(name) {
+            Some(snapshot) => {
+                let guard = &Guard::new(self, force).await?;
+                let may = may_discard(Loss::Snapshot { guard, disk: &disk, snapshot }).await?;
+                self.discard_snapshot(may, &disk, snapshot.pinned_name()).await.map(|()| true)
+            }
             None if disk.home.is_some() => Ok(false),
             None => {
                 self.update_record(&disk, None).await?;
@@ -61,15 +67,25 @@ impl Operator {
         }
     }
 
-    pub async fn revert_disk(&self, disk: &str, name: &str, if_attached: IfAttached) -> Result<()> {
-        let record = self.disk(disk).await?;
-        let (head, description) = self.look_up(&record).await?;
-        let (snapshot, first) = (snapshot_named(&description, disk, name)?, FirstLook::default());
-        self.ensure_unused(&record, &head, if_attached).await.and(first.ensure_no_writer_since(&record, &head))?;
-        self.ensure_no_saved_reader(disk, &self.saves_to_spare(if_attached).await?).await?;
-        self.ensure_sound(&record, snapshot).await.with_context(|| format!("disk {disk} is left as it is"))?;
-        first.ensure_no_writer_since(&record, &self.head(&record).await?)?;
-        self.alter_and_drain(&record, Change::Revert { name: snapshot.pinned_name() }, if_attached).await
+    pub async fn revert_disk(&self, name: &str, snapshot: &str, force: Force) -> Result<()> {
+        let disk = &self.disk(name).await?;
+        let (head, description) = self.look_up(disk).await?;
+        let (snapshot, first) = (snapshot_named(&description, name, snapshot)?, &FirstLook::default());
+        let ask = async |head: &Head| {
+            may_discard(Loss::Content { guard: &Guard::new(self, force).await?, disk, head, first }).await
+        };
+        // Reading the snapshot takes long, so a refusal comes first.
+        ask(&head).await?;
+        self.ensure_sound(disk, snapshot).await.with_context(|| format!("disk {name} is left as it is"))?;
+        let mut tries = Tries::default();
+        loop {
+            let head = self.head(disk).await?;
+            let may = ask(&head).await.map_err(|refusal| tries.explain(refusal, disk, &head))?;
+            if self.try_to_discard(may, disk, Change::Revert { name: snapshot.pinned_name() }).await? {
+                return self.drain_changed(disk).await;
+            }
+            tries.note(&head);
+        }
     }
 
     /// Fails if a revert would refuse the snapshot. It changes nothing, so the disk's VM may still run.
@@ -122,11 +138,19 @@ impl Operator {
             disk.name
         );
         let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        self.alter_and_drain(disk, Change::Snapshot { name: name.into(), id, unix_seconds }, IfAttached::Refuse).await
+        self.alter_disk(disk, Change::Snapshot { name: name.into(), id, unix_seconds }).await?;
+        self.drain_changed(disk).await
     }
 
+    /// Only for one that a command has taken for itself.
     pub(super) async fn remove_snapshot(&self, disk: &DiskRecord, pinned_name: String) -> Result<()> {
-        self.alter_disk(disk, Change::DeleteSnapshot { name: pinned_name }, IfAttached::Refuse).await?;
+        let may = may_discard(Loss::OwnSnapshot { disk, pinned_name: &pinned_name }).await?;
+        self.discard_snapshot(may, disk, pinned_name).await
+    }
+
+    async fn discard_snapshot(&self, may: MayDiscard, disk: &DiskRecord, pinned_name: String) -> Result<()> {
+        let is_done = self.try_to_discard(may, disk, Change::DeleteSnapshot { name: pinned_name }).await?;
+        ensure!(is_done, "disk {} has just changed, so run this again", disk.name);
         self.close_if_detached(disk).await
     }
 
@@ -136,11 +160,6 @@ impl Operator {
     }
 
     /// The drain lets etcd notice a folder that goes back behind the change (D3), and closes a disk that has no VM.
-    async fn alter_and_drain(&self, disk: &DiskRecord, change: Change, if_attached: IfAttached) -> Result<()> {
-        self.alter_disk(disk, change, if_attached).await?;
-        self.drain_changed(disk).await
-    }
-
     async fn drain_changed(&self, disk: &DiskRecord) -> Result<()> {
         let unfinished = || format!("disk {0} is changed, but run `blockpool drain {0}`", disk.name);
         self.drain_disk(disk).await.map(drop).with_context(unfinished)

@@ -1,6 +1,6 @@
 //! Tells a disk's head what its VM's manager knows: that the guest runs, is saved, or has never run.
 
-use super::{IfAttached, Operator, on_array};
+use super::{Operator, on_array};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::{AttachmentChange, DiskId, Standing, Token};
 use blockpool_cluster::etcd::{Named, Resumption, Versions};
@@ -191,10 +191,6 @@ impl Operator {
         Ok([kept, kept ^ dropped, older, older ^ dropped])
     }
 
-    pub(super) async fn saves_to_spare(&self, if_attached: IfAttached) -> Result<Vec<(DiskId, Versions)>> {
-        Ok(if if_attached == IfAttached::Refuse { self.etcd.versions_at_all_saves().await? } else { Vec::new() })
-    }
-
     /// Fails if one of these saves can still be restored, and its VM reads this disk by its plain name.
     pub(super) async fn ensure_no_saved_reader(&self, name: &str, saves: &[(DiskId, Versions)]) -> Result<()> {
         let readers = Vec::from_iter(saves.iter().filter_map(|(own, versions)| Some((*own, versions.get(name)?))));
@@ -206,7 +202,7 @@ impl Operator {
             let head = self.contacts.witnessed_head(own).await?;
             ensure!(
                 !head.is_some_and(|head| head.marks.saved && head.tenure != Tenure::Deleted),
-                "a saved VM reads disk {name}, and may need it as it is; shut that VM down, or if its save is gone, add \
+                "a saved VM reads {name}, and may need it as it is; shut that VM down, or if its save is gone, add \
                  --force"
             );
         }

@@ -2,7 +2,7 @@
 
 use super::naming::{ensure_has_no_reader, make_numbered};
 use super::volume::{Kind, StorageId, VmId, Volume, VolumeName, is_volume};
-use crate::commands::{CloneSource, IfAttached, Layout, NameReuse, Operator, Overlays};
+use crate::commands::{CloneSource, Force, Layout, NameReuse, Operator, Overlays};
 use anyhow::{Context, Result, ensure};
 use blockpool_cluster::etcd::{Fate, Name, Named, Stage};
 use clap::Subcommand;
@@ -121,7 +121,7 @@ impl Storage {
             Call::Free { volume } => self.free(&volume).await?,
             Call::Snapshot { volume, snapshot } => operator.take_snapshot(&self.stored(&volume), &snapshot).await?,
             Call::Revert { volume, snapshot } => {
-                operator.revert_disk(&self.stored(&volume), &snapshot, IfAttached::Proceed).await?;
+                operator.revert_disk(&self.stored(&volume), &snapshot, Force::Yes).await?;
             }
             Call::FindSnapshot { volume, snapshot } => {
                 let all = operator.list_snapshots(&self.stored(&volume)).await?;
@@ -131,7 +131,7 @@ impl Storage {
                 operator.ensure_can_revert(&self.stored(&volume), &snapshot).await?
             }
             Call::DeleteSnapshot { volume, snapshot } => {
-                operator.delete_snapshot(&self.stored(&volume), &snapshot).await?;
+                operator.delete_snapshot(&self.stored(&volume), &snapshot, Force::No).await?;
             }
         }
         Ok(Value::Null)
@@ -171,10 +171,10 @@ impl Storage {
         let stored = self.stored(name);
         match name.kind {
             _ if self.operator.find_name(&stored).await?.is_none() => Ok(()),
-            Kind::Disk => self.operator.delete_disks(&[stored], IfAttached::Proceed).await,
+            Kind::Disk => self.operator.delete_disks(&[stored], Force::Yes).await,
             Kind::Template => {
                 self.settle_clones_of(&stored).await?;
-                self.operator.remove_image(&stored, Fate::Deleted, OVERLAYS).await
+                self.operator.remove_image(&stored, Fate::Deleted, OVERLAYS, Force::No).await
             }
         }
     }
@@ -183,7 +183,7 @@ impl Storage {
     async fn finish_freeing(&self, stored: &str) -> Result<()> {
         match self.operator.find_name(stored).await?.map(|found| found.named) {
             Some(Named::Claimed(claim)) if claim.stage == Stage::RemovingDisk && claim.fate == Fate::Deleted => {
-                self.operator.delete_disks(&[stored], IfAttached::Proceed).await
+                self.operator.delete_disks(&[stored], Force::Yes).await
             }
             _ => Ok(()),
         }

@@ -117,6 +117,58 @@ fn a_rollout_leaves_running_vms_alone() {
 }
 
 #[test]
+fn a_rollout_names_the_written_clones_that_it_skips() {
+    let (cluster, old, new) = with_images();
+    cluster.ok("disk clone fresh idle wiped pooled drained dirty reverted --from old");
+    cluster.ok("disk auto-reset pooled on");
+    cluster.stop_guest(cluster.start_guest(0, "idle"), "idle");
+    let last = MIB - 4096;
+    ["wiped", "pooled", "drained", "reverted"].iter().for_each(|disk| cluster.write(0, disk, last, &[1; 4096]));
+    cluster.ok("disk snapshot reverted work");
+    cluster.ok("disk reset wiped reverted");
+    cluster.ok("disk revert reverted work");
+    cluster.ok("drain");
+    cluster.write(1, "dirty", last, &[1; 4096]);
+
+    let rollout = cluster.command(&["disk", "reset", "--clones-of", "old", "--to", "new"]).start().finish();
+    assert!(!rollout.status.success() && rollout.stderr.contains("skipped 3 disks"), "{rollout:?}");
+    for disk in ["drained", "dirty", "reverted"] {
+        assert!(rollout.stdout.contains(&format!("skipped {disk}: disk {disk} has been written")), "{rollout:?}");
+        assert_reads(&cluster, disk, &[&old[..last], &[1; 4096]].concat());
+    }
+    ["fresh", "idle", "wiped", "pooled"].iter().for_each(|disk| assert_reads(&cluster, disk, &new));
+
+    cluster.ok("disk reset drained --to new");
+    cluster.ok("disk reset --clones-of old --to new --force");
+    ["drained", "dirty", "reverted"].iter().for_each(|disk| assert_reads(&cluster, disk, &new));
+}
+
+#[test]
+fn a_forced_rollout_leaves_an_attached_desktop_to_its_next_boot() {
+    let (cluster, old, _) = with_images();
+    cluster.ok("disk clone pooled --from old");
+    cluster.ok("disk auto-reset pooled on");
+    cluster.attach_on(0, "pooled");
+    assert!(cluster.fails("disk reset --clones-of old --force").contains("next boots"));
+    cluster.ok("disk reset --clones-of old --to new --force");
+    cluster.ok("disk reset pooled --to new --force");
+    assert_eq!(cluster.disk("pooled")["next_image"], "new");
+    assert_reads(&cluster, "pooled", &old);
+}
+
+#[test]
+fn a_delete_takes_snapshots_only_if_it_is_forced() {
+    let (cluster, old, _) = with_images();
+    cluster.ok("disk clone vm other --from old");
+    cluster.ok("disk snapshot vm monday");
+    let refusal = cluster.fails("disk delete vm other");
+    assert!(refusal.contains("disk vm has snapshots (monday)") && !refusal.contains("more failed"), "{refusal}");
+    assert_reads(&cluster, "vm/monday", &old);
+    cluster.ok("disk delete vm --force");
+    cluster.ok("image delete old");
+}
+
+#[test]
 fn a_refused_reset_changes_nothing() {
     let (cluster, old, _) = with_images();
     cluster.ok("disk clone vm --from old");

@@ -5,7 +5,7 @@ use super::storage::Storage;
 use anyhow::{Result, ensure};
 use blockpool_array::Array;
 use blockpool_block::{ArrayError, Block, BlockRange, DiskId, Folder, FolderOp, FolderResult, Volume};
-use blockpool_disk::{Head, Switches};
+use blockpool_disk::{Head, Switches, VmMarks};
 use blockpool_store::{self as store, Cut, Description, Epoch, HomeOp, Io, Purpose, Settings, View, Writer};
 
 /// 64 MiB, as in a host's batches (D5).
@@ -69,14 +69,18 @@ impl NewFolder {
     }
 
     /// Reads everything back first.
-    pub async fn publish(mut self, switches: Switches) -> Result<Head> {
+    pub async fn publish(self, switches: Switches) -> Result<Head> {
+        self.publish_with(switches, VmMarks::default()).await
+    }
+
+    pub async fn publish_with(mut self, switches: Switches, marks: VmMarks) -> Result<Head> {
         self.append().await?;
         self.settle().await?;
         let (disk, base) = (self.writer.view().disk(), self.writer.view().position());
         let report = store::check(&self.draft, &View::open(&self.draft, &page_cache(), disk, base).await?).await?;
         ensure!(report.is_clean(), "the array doesn't give back what was just written to it");
         let needs_upkeep = is_adopted(self.writer.view().description());
-        publish(&self.array, disk, Head { switches, needs_upkeep, ..Head::first(self.epoch, base) }).await
+        publish(&self.array, disk, Head { switches, marks, needs_upkeep, ..Head::first(self.epoch, base) }).await
     }
 
     async fn append(&mut self) -> Result<()> {

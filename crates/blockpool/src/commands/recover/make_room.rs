@@ -5,8 +5,8 @@
 //! name (R33).
 
 use super::inventory::read_manifests;
-use crate::commands::delete::ensure_is_not_kept;
-use crate::commands::delete::lock_home;
+use crate::commands::delete::{ensure_in_sight, lock_home};
+use crate::commands::discard::{Force, Loss, MayDiscard, may_discard};
 use crate::commands::in_use::ANSWER_TO_DISCARD_WITHIN;
 use crate::commands::last_head::{heir_of, last_after};
 use crate::commands::roll_call::is_free_here;
@@ -36,17 +36,17 @@ pub(super) async fn full_array(config: &ArrayConfig) -> Option<Array> {
     matches!(room, Ok(FolderReply::Room(room)) if room.free_bytes < ENOUGH_BYTES).then_some(array)
 }
 
-pub async fn delete_to_make_room(config: &Config, names: &[String], is_forced: bool) -> Result<()> {
+pub async fn delete_to_make_room(config: &Config, names: &[String], force: Force) -> Result<()> {
     let array = full_array(&config.array).await.ok_or(EtcdError::Empty)?;
     let manifests = Vec::from_iter(read_manifests(&array).await?.into_iter().flat_map(|newest| newest.content));
     let find = |name: &String| match Vec::from_iter(manifests.iter().filter(|it| it.name() == name))[..] {
         [Manifest::Disk(disk)] => Ok(disk),
         _ => bail!("etcd is empty, and the array doesn't describe exactly one disk named {name:?}; choose another"),
     };
-    let (daemons, mut results) = (ask_daemons(config, &array, is_forced).await?, Vec::new());
+    let (daemons, mut results) = (ask_daemons(config, &array, force == Force::Yes).await?, Vec::new());
     for disk in names.iter().map(find).collect::<Result<Vec<_>>>()? {
         results.push(
-            discard(&array, disk, &daemons, is_forced)
+            discard(&array, disk, &daemons, force)
                 .await
                 .with_context(|| format!("can't delete {} without etcd", disk.name)),
         );
@@ -56,12 +56,18 @@ pub async fn delete_to_make_room(config: &Config, names: &[String], is_forced: b
     Ok(())
 }
 
+/// A daemon's status, and the disks that its clients read.
+type Answer = (HostStatus, Vec<DiskId>);
+
 /// With no etcd, only they can tell that a folder has gone back.
-async fn ask_daemons(config: &Config, array: &Array, may_pass_silent: bool) -> Result<Vec<HostStatus>> {
+async fn ask_daemons(config: &Config, array: &Array, may_pass_silent: bool) -> Result<Vec<Answer>> {
     let (credentials, cluster) = (config.credentials()?, array.read_marker().await?.ok_or(EtcdError::Empty)?);
     let daemons = Notices::new(array.clone(), cluster).signed_in().await?;
     let ask = async |daemon: &Daemon| {
-        let question = async { HostClient::connect(daemon.address, &credentials).await?.status().await };
+        let question = async {
+            let client = HostClient::connect(daemon.address, &credentials).await?;
+            anyhow::Ok((client.status().await?, client.readers().await?.iter().map(|it| it.disk).collect()))
+        };
         let status = timeout(ANSWER_TO_DISCARD_WITHIN, question).await.ok().and_then(Result::ok);
         ensure!(
             status.is_some() || may_pass_silent || !daemon.is_forwarded && is_free_here(daemon.address),
@@ -74,8 +80,8 @@ async fn ask_daemons(config: &Config, array: &Array, may_pass_silent: bool) -> R
     Ok(try_join_all(Vec::from_iter(daemons.iter().map(ask))).await?.into_iter().flatten().collect())
 }
 
-fn ensure_daemons_agree(daemons: &[HostStatus], disk: DiskId, head: &Head) -> Result<()> {
-    for daemon in daemons {
+fn ensure_daemons_agree(daemons: &[Answer], disk: DiskId, head: &Head) -> Result<()> {
+    for (daemon, _) in daemons {
         let mut known = daemon.host.disks.iter().filter(|it| it.id == disk).flat_map(|it| &it.head);
         ensure!(
             !known.any(|known| known.supersedes(head.epoch)),
@@ -86,21 +92,21 @@ fn ensure_daemons_agree(daemons: &[HostStatus], disk: DiskId, head: &Head) -> Re
     Ok(())
 }
 
-async fn discard(array: &Array, record: &DiskRecord, daemons: &[HostStatus], is_forced: bool) -> Result<()> {
+async fn discard(array: &Array, record: &DiskRecord, daemons: &[Answer], force: Force) -> Result<()> {
     let (DiskRecord { id: disk, name, home, .. }, lock) = (record, lock_home(array, record).await?);
+    if home.is_some() {
+        ensure_in_sight(array, name).await?;
+    }
     let (disk, folder) = (*disk, Folder::Disk(*disk));
     let FolderReply::Head(from) = array.folder(FolderOp::ReadHead { disk }).await? else { bail!(WRONG_ANSWER) };
     let head = Head::try_from(from)?;
     if head.tenure == Tenure::Deleted {
         ensure!(home.as_ref().is_none_or(|home| home.id != heir_of(&head)), "it is half released; choose another");
     } else {
-        let is_unused = head.tenure == Tenure::Closed && head.attachments.is_empty() && head.home_writer.is_none();
-        ensure!(is_unused, "it is attached, or has not been drained; choose another");
-        if !is_forced {
-            ensure_is_not_kept(name, &head)?;
-        }
+        let is_read = daemons.iter().any(|(_, read)| read.contains(&disk));
+        let may = may_discard(Loss::DiskWithoutEtcd { array, disk: record, head: &head, is_read, force }).await?;
         ensure_daemons_agree(daemons, disk, &head)?;
-        array.folder(FolderOp::SwapHead { disk, from: head.name(), to: last_after(&head, None)?.name() }).await?;
+        end_disk(array, may, &head).await?;
     }
     // NFS keeps a file that this machine has open.
     drop(lock);
@@ -111,6 +117,13 @@ async fn discard(array: &Array, record: &DiskRecord, daemons: &[HostStatus], is_
     if let Some(home) = home {
         array.delete(name, home.id).await?;
     }
+    Ok(())
+}
+
+async fn end_disk(array: &Array, may: MayDiscard, head: &Head) -> Result<()> {
+    array
+        .folder(FolderOp::SwapHead { disk: may.disk(), from: head.name(), to: last_after(head, None)?.name() })
+        .await?;
     Ok(())
 }
 

@@ -46,6 +46,7 @@ pub(super) struct StoredDisk {
     pub storage: Storage,
     pub description: Description,
     pub switches: Switches,
+    pub is_overlaid: bool,
     pub content: Content,
 }
 
@@ -147,7 +148,7 @@ async fn open_in(
                  one instant, add --trust-files"
             );
             let content = Content::Old(content.into());
-            StoredDisk { storage, description: old.description(), switches: old.switches, content }
+            StoredDisk { storage, description: old.description(), switches: old.switches, is_overlaid: false, content }
         }
     };
     Ok((disk, images))
@@ -196,8 +197,8 @@ async fn open_folder(
         ensure!(tolerance.allows_older, "{finding}; to export or restore what is left, add --allow-older");
         notice(finding);
     }
-    let (description, switches) = (view.description().clone(), head.switches);
-    Ok(StoredDisk { storage, description, switches, content: Content::Folder(head.into(), view) })
+    let (description, switches, is_overlaid) = (view.description().clone(), head.switches, head.marks.overlaid);
+    Ok(StoredDisk { storage, description, switches, is_overlaid, content: Content::Folder(head.into(), view) })
 }
 
 /// What shows that a folder has had more than it has.

@@ -20,7 +20,7 @@ use crate::commands::{Content, NameReuse, Operator, notice};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::Image;
 use blockpool_cluster::etcd::{Claim, Claimed, Named};
-use blockpool_disk::{Head, Switches};
+use blockpool_disk::{Head, Switches, VmMarks};
 use blockpool_store::{Description, Home};
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -35,6 +35,8 @@ pub struct Restore {
     pub new_name: Option<String>,
     /// One of the disk's own.
     pub snapshot: Option<String>,
+    /// None keeps the disk's setting, where that is plainly meant.
+    pub auto_reset: Option<bool>,
     pub from: FromFolder,
     pub tolerance: Tolerance,
 }
@@ -46,6 +48,7 @@ pub async fn restore_disk(operator: &Operator, restore: &Restore) -> Result<()> 
     let disk =
         source.open(&restore.name, restore.snapshot.as_deref(), restore.reading()).await.with_context(cant_restore)?;
     check_size(disk.description.size_bytes)?;
+    let auto_reset = restore.auto_reset_for(&disk).with_context(cant_restore)?;
     operator.ensure_enough_hosts().await?;
     operator.ensure_is_no_left_out_name(name).await?;
     let claim = Claim::to_make(restore.command()?);
@@ -69,9 +72,10 @@ pub async fn restore_disk(operator: &Operator, restore: &Restore) -> Result<()> 
             restore.from.folder.join(&*volume.name).display()
         ));
     }
-    if disk.switches.auto_reset {
+    if auto_reset {
         notice(&format!(
-            "its auto-reset is not restored; `blockpool disk auto-reset {name} on` switches that on again"
+            "it has auto-reset, so its VM's next boot discards what is restored; to keep that, run `blockpool disk \
+             auto-reset {name} off`"
         ));
     }
     if !disk.description.snapshots.is_empty() {
@@ -92,6 +96,20 @@ async fn lacking_backing_image(operator: &Operator, restore: &Restore, disk: &St
 }
 
 impl Restore {
+    /// A copy may be made to keep its content, or to serve as another desktop that keeps nothing.
+    fn auto_reset_for(&self, disk: &StoredDisk) -> Result<bool> {
+        let is_copy = self.snapshot.is_some() || self.new_name.as_ref().is_some_and(|name| *name != self.name);
+        let (had_it, is_clone) = (disk.switches.auto_reset, disk.description.origin.is_some());
+        ensure!(
+            self.auto_reset.is_some() || !(had_it && is_copy),
+            "it has auto-reset; add `--auto-reset off` to keep what the new disk holds, or `--auto-reset on` to have that \
+             discarded at its VM's next boot and after each shutdown"
+        );
+        let can_have_it = had_it || is_clone && disk.description.home.is_none();
+        ensure!(self.auto_reset != Some(true) || can_have_it, "only a layered clone can have auto-reset");
+        Ok(self.auto_reset.unwrap_or(had_it))
+    }
+
     /// The new disk may be the last copy of these writes, and no takeover of the old one takes it back.
     fn reading(&self) -> Tolerance {
         Tolerance { takes_any_rescue: true, ..self.tolerance }
@@ -106,7 +124,8 @@ impl Restore {
     fn command(&self) -> Result<String> {
         let names = if self.new_name.is_some() { format!("--as NAME {}", self.name) } else { "NAME".into() };
         let snapshot = self.snapshot.as_ref().map(|name| format!(" --snapshot {name}")).unwrap_or_default();
-        Ok(format!("disk restore {names}{snapshot}{}{}", self.from.options()?, self.tolerance.options()))
+        let switch = self.auto_reset.map_or("", |is_on| if is_on { " --auto-reset on" } else { " --auto-reset off" });
+        Ok(format!("disk restore {names}{snapshot}{switch}{}{}", self.from.options()?, self.tolerance.options()))
     }
 }
 
@@ -144,9 +163,11 @@ async fn copy(
         }
         read => read?,
     }
-    // Whoever restores a disk wants its content, which its next shutdown must not discard.
-    let switches = Switches { auto_reset: false, ..disk.switches };
-    let head = operator.bars.while_checking(&claimed.name, folder.publish(switches)).await?;
+    let switches = Switches { auto_reset: restore.auto_reset_for(disk)?, ..disk.switches };
+    // No later user may boot from what it holds, and no auto-reset may take it from under its overlay.
+    let marks =
+        VmMarks { used: switches.auto_reset, overlaid: switches.auto_reset && disk.is_overlaid, ..VmMarks::default() };
+    let head = operator.bars.while_checking(&claimed.name, folder.publish_with(switches, marks)).await?;
     if let Some(home) = &description.home {
         claims.finish_filling(&home.volume).await?;
     }

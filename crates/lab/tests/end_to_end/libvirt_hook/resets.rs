@@ -535,6 +535,44 @@ fn a_disk_is_not_deleted_while_a_saved_vm_reads_it_and_is_free_once_that_is_save
 }
 
 #[test]
+fn an_image_that_a_saved_vm_reads_is_kept() {
+    let cluster = cluster_of_clones();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[1..]);
+    let own = format!("{}@vm", DISKS[1]);
+    libvirt.devices = libvirt.devices.replace(&own, "v101").replace("</disk>", "<readonly/></disk>");
+    libvirt.add_disk(DISKS[0], &[]);
+    libvirt.start();
+    libvirt.save();
+    wait_for_steps(&libvirt);
+    for verb in ["delete", "release"] {
+        assert!(cluster.fails(&format!("image {verb} v101")).contains("a saved VM reads v101"));
+    }
+    cluster.ok("image delete v101 --force");
+}
+
+#[test]
+fn a_restored_desktop_keeps_its_auto_reset_and_a_copy_needs_a_choice() {
+    let cluster = cluster_of_clones();
+    let (libvirt, disk) = (Libvirt::new(&cluster, 0, &DISKS), DISKS[0]);
+    libvirt.start();
+    libvirt.assert_writes(1);
+    cluster.ok("drain");
+    crate::harness::copy_array_folder(cluster.volumes_dir(), cluster.path("backup"));
+    let restore = format!("disk restore {disk} --from {}", cluster.path("backup"));
+    libvirt.release("shutdown");
+    wait_for_steps(&libvirt);
+
+    assert!(cluster.fails(&format!("{restore} --as copy")).contains("--auto-reset off"));
+    cluster.ok(&format!("{restore} --as copy --auto-reset off"));
+    assert_eq!(cluster.disk("copy")["auto_reset"], false);
+    cluster.ok(&format!("disk delete {disk}"));
+    cluster.ok(&restore);
+    assert_eq!(bytes_of_disks(&cluster), [1, 100]);
+    libvirt.start();
+    assert_eq!(bytes_of_disks(&cluster), [100, 100], "the next user has booted from the last one's data");
+}
+
+#[test]
 fn a_disk_that_a_halted_vm_reads_is_kept_until_that_has_run_again() {
     let cluster = cluster_of_clones();
     let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[1..]);

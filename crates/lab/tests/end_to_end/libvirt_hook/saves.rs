@@ -399,7 +399,8 @@ fn a_restore_notices_that_a_snapshot_which_the_vm_reads_was_replaced() {
     libvirt.start();
     libvirt.launch(Some("restore"), &libvirt.save()).unwrap();
     let saved = libvirt.save();
-    cluster.ok("disk delete-snapshot apps stable");
+    assert!(cluster.fails("disk delete-snapshot apps stable").contains("a saved VM reads"));
+    cluster.ok("disk delete-snapshot apps stable --force");
     cluster.ok("disk snapshot apps stable");
     assert_refused(libvirt.launch(Some("restore"), &saved), &format!("or apps/stable {CHANGED}"));
 }
