@@ -8,7 +8,6 @@ The models that made and tested the fixes read these gaps in the code. None has 
 |---|---|
 | Exports | One that has ended at a rescue could still be followed by an older one, if a taker can't list the folder. So could one of an adopted volume without fingerprints whose guest has just rewritten a block with the same bytes |
 | Copies of the array | With the site's own etcd, `recover` can't tell an old one |
-| Power cuts | An owner that dies between a checkpoint and telling its peer may leave writes unlogged for over 10 s |
 | Revocation | NBD clients, and commands on a site with its own etcd, don't check a server against the revocations |
 | Readers | One may reconnect to other content if its VM migrates or is saved while its daemon is down. A copy with several connections may be short if an interrupted resize has left the old size in etcd |
 | Imports | A raw disk that holds one container or compressed stream and only zeros besides is converted, unless it is named `.raw`. A writer that stalls for a whole import goes unnoticed |

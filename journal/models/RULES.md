@@ -44,7 +44,7 @@ Then read the head again. If it still fails, the array has gone back, and the di
 That is safe at any time. D7 of [the design](../replacing-the-causes.md) says when it is wise.
 
 **S10. The folder alone** gives a whole rescue file of the head's epoch, or else that epoch's last whole batch by segment number and offset, or else the base.
-If step 1 is impossible, the disk waits. A **reopen** takes over from that position. At least one holder must have been dead for a lease's length before the folder is read.
+If step 1 is impossible, the disk waits. A **reopen** takes over from that position, with a spare copy laid over it (S16). At least one holder must have been dead for a lease's length before the folder is read.
 
 **S11. Deleting.** An owner whose rename has landed may delete a file that its counted position doesn't need, if the file is of a lower epoch number, or is its own segment from before that position.
 A new position points only to new bytes, or to what the one before it needs.
@@ -59,6 +59,9 @@ Such a checkpoint comes to count as the base of the next head.
 
 **S15. An owner without a peer.** A log with no writes may go to an owner alone. That takes no writes and has no lease, and only the base counts there, as in S14.
 So a taker may also go on from the base, with no seal. The watch and the notice depend on time, so they are [simulated](../an-owner-without-a-peer.md) and not in the model.
+
+**S16. Spare copies.** A peer may write its whole log to files of its own at any time, without a seal. Such a copy needs no other file, and stands in for no holder.
+A reopen lays a whole copy over the folder's end if the copy is of the head's epoch and has a later write than the end. Of several, it takes the one that reaches furthest.
 
 ## Attachments
 

@@ -16,6 +16,7 @@ blockpool_block::plantable_bugs! {
     "S11": DeleteOnFlush;
     "S12": SnapshotSkipsLog;
     "S13": HomeWithoutFence;
+    "S16": NoSpareCopy, SpareLacksOlderWrites;
     "A1": PlainNameWrites;
     "A2": LateAttachRevives;
     "A3": OlderStaysOpen, AnyHost;
@@ -28,7 +29,7 @@ blockpool_block::plantable_bugs! {
     "D4": ReopenKeepsTokens;
     "D5": NeverCut, CopyCutsAnywhere;
     "D6": NoUpkeep;
-    "D7": SealBeforeLooking, SealedHolderWaits, SilentOwnerNotRescued;
+    "D7": SealBeforeLooking, SealedHolderWaits;
     "D8": NeverCloses, ReaderTakesOver;
     "D10": UnpublishedIsDone;
     "D11": DeleteAttached;

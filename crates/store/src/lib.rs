@@ -78,7 +78,7 @@ pub use rescued::{find_rescue, find_sound_rescue, has_rescue, keep_rescues, take
 pub use salvage::Salvage;
 pub use settings::Settings;
 pub use snapshot::Snapshot;
-pub use spare::{NeedlessSpares, Spare, extend_by_spare};
+pub use spare::{NeedlessSpares, Spare, extend_by_spare, store_extension};
 pub use upkeep::{Chore, Job, Prepared, confirm, needs_checkpoint};
 pub use view::View;
 pub use writer::{Writer, create};

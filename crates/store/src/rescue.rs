@@ -50,8 +50,7 @@ pub(crate) async fn write_log(
     settings: Settings,
 ) -> Result<Position> {
     let epoch = numbers.epoch;
-    let may_rest_on = !mark.is_rescue() || mark.is_spare() && mark.segment < numbers.next();
-    if mark.epoch.number >= epoch.number && (mark.epoch != epoch || !may_rest_on) {
+    if mark.epoch.number >= epoch.number && (mark.epoch != epoch || mark.is_rescue()) {
         return Error::refused("the mark is no position that this epoch's log can have");
     }
     let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Logging };
@@ -63,9 +62,20 @@ pub(crate) async fn write_log(
         layer.extend(segments.put(entries).await?).await?;
     }
     let (segments, layer) = futures::join!(segments.finish(), layer.finish());
-    let body = Body::Rescue(Rescued { layer: layer?.map(Arc::new), segments: segments? });
+    let rescued = Rescued { layer: layer?.map(Arc::new), segments: segments? };
+    write_header(files, file, mark, log.sequence, rescued, settings).await
+}
 
-    let header = Header { sequence: log.sequence, trail: vec![mark], body };
+/// The files that it names must be durable.
+pub(crate) async fn write_header(
+    files: Files<'_, impl Io>,
+    file: FileId,
+    before: Position,
+    sequence: u64,
+    rescued: Rescued,
+    settings: Settings,
+) -> Result<Position> {
+    let header = Header { sequence, trail: vec![before], body: Body::Rescue(rescued) };
     let new_files = header.named();
     let draft = Draft::new(header, Vec::new(), new_files);
     let preamble = draft.place(file, 0)?;

@@ -96,7 +96,7 @@ async fn all_whole(files: Files<'_, impl Io>, epoch: Epoch, listed: &BTreeSet<Fi
     failure.filter(|_| whole.is_empty()).map_or(Ok(whole), Err)
 }
 
-pub(crate) async fn open_whole(files: Files<'_, impl Io>, file: File) -> Result<Option<(Batch, View)>> {
+async fn open_whole(files: Files<'_, impl Io>, file: File) -> Result<Option<(Batch, View)>> {
     let positions = match file {
         File::Header(position) => vec![position],
         File::Numbered(log) if log.kind == Kind::Log => batch::find_all(files, log, 0).await?,

@@ -104,7 +104,7 @@ impl Writer {
             return Ok(self.view.clone());
         }
         let checkpoint = self.with_tail(io, self.last_checkpoint(), self.frozen_layers()).await?;
-        self.write_checkpoint(io, checkpoint, self.view.sequence()).await
+        self.write_checkpoint(io, checkpoint, self.sequence()).await
     }
 
     /// Checks a change, and opens a revert's snapshot. It writes nothing, so the change may be given up if this fails.
@@ -235,7 +235,7 @@ impl Writer {
                 self.with_tail(io, checkpoint, 0).await?
             }
         };
-        let written = self.write_checkpoint(io, checkpoint.clone(), self.view.sequence()).await;
+        let written = self.write_checkpoint(io, checkpoint.clone(), self.sequence()).await;
         if let Err(Error::Full) = written {
             self.unfinished_commit = Some((self.view.position(), checkpoint));
         }
@@ -305,6 +305,11 @@ impl Writer {
             checkpoint.may_have_freed_anything();
         }
         Ok(checkpoint)
+    }
+
+    /// Each epoch has its own sequence. With the base's, a checkpoint would seem to have a spare copy's writes (S16).
+    fn sequence(&self) -> u64 {
+        if self.view.position().epoch == self.log.numbers.epoch { self.view.sequence() } else { 0 }
     }
 
     async fn write_checkpoint(&mut self, io: &impl Io, checkpoint: Checkpoint, sequence: u64) -> Result<View> {

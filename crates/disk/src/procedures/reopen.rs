@@ -13,15 +13,15 @@ use crate::state::mirror::Mirror;
 use blockpool_block::{FileName, FolderOp};
 use blockpool_store::{
     Change, End, Epoch, Error, Io, Position, Report, Salvage, View, Writer, all_files, check, extend_by_spare,
-    find_end, is_tail_sound, keep_rescues, undo_deletes,
+    find_end, is_tail_sound, keep_rescues, store_extension, undo_deletes,
 };
 use std::time::Duration;
 
 /// On a full array a rescue never ends, and the reopen then says what it waits for.
 const RESCUED_WITHIN: Duration = Duration::from_secs(20);
 
-/// Also gives the files that a reopen would give up.
-pub(crate) async fn survey(disk: &Disk) -> Result<(Prospect, Vec<FileName>), CommandError> {
+/// Also gives the state that a reopen would go on from, and the files that it would give up.
+pub(crate) async fn survey(disk: &Disk) -> Result<(Prospect, End), CommandError> {
     let _waiting = disk.wait_for_array(false);
     let entry = read_furthest(disk).await?;
     let mut drained = entry.as_ref().and_then(|entry| entry.drained);
@@ -61,7 +61,7 @@ pub(crate) async fn survey(disk: &Disk) -> Result<(Prospect, Vec<FileName>), Com
     let (position, origin) = (view.position(), view.description().origin.clone());
     Ok((
         Prospect { head, witnessed, position, origin, lost, unreadable_blocks, damaged_snapshots, is_salvaged },
-        given_up,
+        End { view, lost, given_up },
     ))
 }
 
@@ -146,7 +146,7 @@ pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Res
     }
     // The holder that has died may have just given a lease.
     disk.io.sleep(2 * LEASE_GIVEN).await;
-    let (prospect, given_up) = survey(disk).await?;
+    let (prospect, End { view, given_up, .. }) = survey(disk).await?;
     if prospect != *accepted {
         return Err(CommandError::ProspectChanged);
     }
@@ -157,18 +157,24 @@ pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Res
     if planted!(ReopenTakesBase) {
         return Ok(Inheritance::of(prospect.head.base));
     }
+    // Such an epoch has no head. What it writes counts by becoming the base of the reopen's, as in S14.
+    let headless_after = |position: Position| Epoch {
+        number: newest.epoch.max(position.epoch()).number.saturating_add(1),
+        nonce: disk.io.random(),
+    };
+    let mut end = prospect.position;
+    if end.is_spare() {
+        end = store_extension(&array, &view, prospect.head.epoch, headless_after(end), disk.config.store).await?;
+    }
     // The segment has two copies, so a full or damaged array must not stop the reopen for the third.
-    _ = View::finish_header(&Patient(Array::of(disk)), disk.id(), prospect.position, disk.config.store).await;
-    let mut log = Inheritance::of(prospect.position);
+    _ = View::finish_header(&Patient(Array::of(disk)), disk.id(), end, disk.config.store).await;
+    let mut log = Inheritance::of(end);
     if loses_counted || newest.undoes_strays {
         let view = View::open(&Salvage(&Patient(array)), &disk.pages, disk.id(), log.mark).await?;
-        // This epoch has no head. What it writes counts by becoming the base of the reopen's, as in S14.
-        let number = newest.epoch.max(log.mark.epoch()).number.saturating_add(1);
         let reduced =
             view.without_unchecked().filter(|_| is_behind(log.mark, prospect.lost, prospect.witnessed.as_ref()));
         let same = Change::Grow { size_bytes: view.description().size_bytes };
-        let epoch = Epoch { number, nonce: disk.io.random() };
-        let mut writer = Writer::new(reduced.clone().unwrap_or(view), epoch, disk.config.store);
+        let mut writer = Writer::new(reduced.clone().unwrap_or(view), headless_after(end), disk.config.store);
         if reduced.is_some() {
             writer.change(&Array::of(disk), &same, 0).await?;
         }

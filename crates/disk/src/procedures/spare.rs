@@ -1,27 +1,27 @@
-//! Has a peer put overdue writes on the array for an owner that is silent or lacks the array, with no seal (S16).
+//! Has a peer put overdue writes on the array for an owner that is silent, with no seal (S16).
 //!
 //! A power cut then spares them, and the owner's guest still goes on without etcd.
 
 use super::array::Array;
 use super::duty::spares_due;
-use super::room::Room;
 use super::witness::read_head;
 use super::{probe, rescue};
 use crate::runtime::io::Backoff;
 use crate::runtime::signal::race;
 use crate::state::disk::{Disk, State};
-use blockpool_block::{BLOCK_BYTES, Time};
+use crate::state::mirror::Mirror;
+use blockpool_block::Time;
 use blockpool_store::{Epoch, Error, Position, Spare};
 
 pub(crate) async fn run(disk: &Disk) {
     race(write_due(disk), delete_needless(disk)).await;
 }
 
-/// No owner deletes them within their epoch, and a guest that keeps overwriting a few blocks would fill the array.
+/// No owner deletes them within their epoch, and one that is often paused would fill the array.
 async fn delete_needless(disk: &Disk) {
     let mut backoff = Backoff::default();
     loop {
-        let needless = disk.until(|state| state.mirrors.values().find_map(|mirror| mirror.needless.clone())).await;
+        let needless = disk.until(|state| state.mirrors.values().find_map(|mirror| mirror.needless)).await;
         let deleted = async {
             // A reopen may have passed this host over, and made one of them its base.
             if read_head(disk).await.ok()?.epoch == needless.epoch {
@@ -57,38 +57,28 @@ async fn write_due(disk: &Disk) {
 /// Gives up once the writes have reached the array in another way. It fails only if the store refuses the copy.
 async fn write(disk: &Disk, epoch: Epoch) -> Result<(), Error> {
     let begun_at = disk.io.now();
-    let begun =
-        disk.state().mirrors.get_mut(&epoch).and_then(|it| Some((it.unspared_since()?, it.mark(), it.begin_spare())));
-    let Some((since, mark, spare)) = begun else { return Ok(()) };
+    let begun = disk.state().mirrors.get_mut(&epoch).and_then(|it| Some((it.unspared_since()?, it.begin_spare())));
+    let Some((since, spare)) = begun else { return Ok(()) };
     let is_needed = |state: &State| {
-        state.mirrors.get(&epoch).is_some_and(|mirror| mirror.mark() == mark)
+        state.mirrors.get(&epoch).is_some_and(Mirror::needs_spare)
             || state.sealed.get(&epoch).is_some_and(|sealed| !sealed.pieces.is_empty())
     };
     let written = async {
         let mut backoff = Backoff::default();
-        let position = loop {
+        loop {
             match try_to_write(disk, &spare, since).await {
-                Ok(position) => break position,
+                Ok(_) => break,
                 Err(refusal @ Error::Refused(_)) => return Err(refusal),
                 Err(_) => backoff.wait(&disk.io).await,
             }
-        };
-        if let Some(mirror) = disk.state().mirrors.get_mut(&epoch).filter(|mirror| mirror.mark() == mark) {
-            mirror.end_spare(&spare, position, begun_at);
-            disk.notify();
         }
+        disk.change(|state| state.mirrors.get_mut(&epoch).map(|mirror| mirror.end_spare(&spare, begun_at)));
         Ok(())
     };
     race(disk.until(|state| (!is_needed(state)).then_some(Ok(()))), written).await
 }
 
 async fn try_to_write(disk: &Disk, spare: &Spare, since: Time) -> Result<Position, Error> {
-    // The copies for a silent owner end with its rescue. Those for one that goes on must leave the cleaner its room (D6).
-    let owner = disk.state().mirrors.get(&spare.epoch).map(|mirror| mirror.owner);
-    let goes_on = owner.is_some_and(|owner| !disk.accounts.borrow().silence(owner).has_begun);
-    if goes_on && !Room::default().take(disk, (spare.log.entries() * BLOCK_BYTES) as u64).await {
-        return Err(Error::Full);
-    }
     let _urgent = disk.batch_under_way(since);
     spare.write(&Array::for_writes_since(disk, since), disk.id(), disk.config.store).await
 }

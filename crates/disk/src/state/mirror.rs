@@ -25,20 +25,16 @@ pub(crate) struct Mirror {
     pub log: Log,
     /// How many spare copies it has begun (S16).
     spares: u32,
-    /// The first rests on the mark, and each other on the one before it, which is over twice as large.
-    spared: Vec<Spared>,
+    spared: Option<Spared>,
     /// The last piece of the newest copy that it has begun, until the mark has that.
     begun_through: Option<u64>,
     /// They have yet to be deleted.
     pub needless: Option<NeedlessSpares>,
 }
 
-/// A spare copy that is on the array.
+/// The newest spare copy that is on the array.
 struct Spared {
-    serial: u32,
-    position: Position,
     through: u64,
-    entries: usize,
     begun_at: Time,
 }
 
@@ -88,45 +84,41 @@ impl Mirror {
         if position > self.mark && through <= self.through {
             self.mark = position;
             self.log.forget(through);
-            self.spared.clear();
             if self.begun_through.take_if(|begun| *begun <= through).is_some() {
-                self.note_needless_spares();
+                self.drop_spares_below(self.spares);
             }
         }
     }
 
-    /// No write that the spare copies lack is older than this. None if they lack none.
+    /// No write that the spare copy lacks is older than this. None if it lacks none.
     pub fn unspared_since(&self) -> Option<Time> {
         let since = self.log.oldest()?.since;
-        self.spared.last().map_or(Some(since), |last| (last.through < self.through).then_some(last.begun_at))
+        let Some(spared) = &self.spared else { return Some(since) };
+        (spared.through < self.through).then_some(since.max(spared.begun_at))
     }
 
-    /// It takes the place of the copies that are not much larger. So a long log is seldom written again, and a reopen
-    /// has few copies to read.
     pub fn begin_spare(&mut self) -> Spare {
-        let through = |spared: &[Spared]| spared.last().map_or(0, |last| last.through);
-        let mut kept = &self.spared[..];
-        let mut entries = self.log.writes_after(through(kept)).count();
-        while let Some((last, earlier)) = kept.split_last().filter(|(last, _)| last.entries <= 2 * entries) {
-            (kept, entries) = (earlier, entries + last.entries);
+        let mut after = 0;
+        if planted!(SpareLacksOlderWrites) {
+            after = self.through - 1;
         }
-        let rests_on = kept.last().map_or(self.mark, |last| last.position);
-        let (serial, log) = (self.spares, to_store(self.through, self.log.writes_after(through(kept))));
+        let (serial, log) = (self.spares, to_store(self.through, self.log.writes_after(after)));
         (self.spares, self.begun_through) = (serial.saturating_add(1), Some(self.through));
-        Spare { epoch: self.id.epoch, holder: self.rank, serial, rests_on, log }
+        Spare { epoch: self.id.epoch, holder: self.rank, serial, mark: self.mark, log }
     }
 
-    /// The mark must be what it was when the copy was begun.
-    pub fn end_spare(&mut self, spare: &Spare, position: Position, begun_at: Time) {
-        self.spared.retain(|earlier| earlier.position <= spare.rests_on);
-        let (serial, through, entries) = (spare.serial, spare.log.sequence, spare.log.entries());
-        self.spared.push(Spared { serial, position, through, entries, begun_at });
-        self.note_needless_spares();
+    /// Whether the mark lacks a write of the copy that was begun last.
+    pub fn needs_spare(&self) -> bool {
+        self.begun_through.is_some()
     }
 
-    fn note_needless_spares(&mut self) {
-        let kept = self.spared.iter().map(|it| it.serial).collect();
-        self.needless = Some(NeedlessSpares { epoch: self.id.epoch, holder: self.rank, below: self.spares, kept });
+    pub fn end_spare(&mut self, spare: &Spare, begun_at: Time) {
+        self.spared = Some(Spared { through: spare.log.sequence, begun_at });
+        self.drop_spares_below(if self.needs_spare() { spare.serial } else { self.spares });
+    }
+
+    fn drop_spares_below(&mut self, below: u32) {
+        self.needless = (below > 0).then_some(NeedlessSpares { epoch: self.id.epoch, holder: self.rank, below });
     }
 
     pub fn seal(self, shared: &Shared) -> Sealed {

@@ -2,7 +2,10 @@
 
 use crate::guests::Client;
 use crate::rig::Rig;
-use blockpool_block::DiskId;
+use blockpool_block::{DiskId, Folder};
+use blockpool_disk::Command;
+use blockpool_store::{Change, PageCache, View};
+use futures::executor::block_on;
 
 /// Block 0 is on the array, and block 1 was written 4 s ago.
 fn without_etcd() -> (Rig, DiskId, Client) {
@@ -22,9 +25,11 @@ fn a_write_is_on_the_array_in_ten_seconds_although_etcd_is_down_and_its_owner_di
     let (mut rig, disk, _) = without_etcd();
     rig.hosts[0] = None;
     rig.run(6);
-    assert!(rig.outlives_power_cut_and_reopen(disk, 2), "the peer has yet to rescue the write");
+    assert!(rig.outlives_power_cut_and_reopen(disk, 2), "the peer has yet to copy the write");
+    let peer = rig.peer(disk);
+    rig.leave(peer);
     rig.run(20);
-    assert!(rig.outlives_power_cut(disk, 2));
+    assert!(rig.left == [peer] && rig.outlives_power_cut(disk, 2));
 }
 
 #[test]
@@ -45,17 +50,76 @@ fn an_owner_goes_on_after_each_pause_and_no_spare_copy_hides_its_later_writes() 
     assert!(rig.outlives_power_cut_and_reopen(disk, 5));
 }
 
-/// A known issue: the peer has sealed the log for its rescue, and only a takeover follows a seal.
 #[test]
-#[should_panic(expected = "the owner waits for etcd")]
-fn an_owner_goes_on_after_a_pause_in_which_its_peer_has_rescued_the_log() {
+fn an_owner_goes_on_without_etcd_after_a_long_pause() {
     let (mut rig, disk, client) = without_etcd();
     let paused = rig.hosts[0].take();
     rig.run(26);
-    assert!(rig.outlives_power_cut(disk, 2));
+    assert!(rig.outlives_power_cut_and_reopen(disk, 2));
     rig.hosts[0] = paused;
-    let goes_on = rig.reads_within(60, client, 2);
-    rig.faults.etcd_calls_left = None;
-    assert!(rig.reads_within(60, client, 2));
-    assert!(goes_on, "the owner waits for etcd");
+    assert!(rig.reads_within(1, client, 2), "the owner waits for etcd");
+    rig.write(client, 2, 1);
+    rig.run(10);
+    assert!(rig.outlives_power_cut_and_reopen(disk, 3));
+}
+
+/// The owner's last checkpoint is a snapshot. It dies before it has told its peer, which has one more write.
+fn lose_owner_amid_checkpoint(mut rig: Rig, disk: DiskId, client: Client, written: u64) {
+    let headers = |rig: &Rig| {
+        Vec::from_iter(rig.array.files(Folder::Disk(disk)).into_iter().filter(|name| name.ends_with(".header")))
+    };
+    let before = headers(&rig);
+    let change = Change::Snapshot { name: "last".into(), id: 1, unix_seconds: 0 };
+    rig.begin(0, disk, Command::Alter { change, seen: rig.head(disk).attachments_since });
+    rig.run_until(|rig| headers(rig).iter().any(|name| !before.contains(name)).then_some(()));
+    rig.write(client, written, 1);
+    (rig.hosts[0], rig.faults.etcd_calls_left) = (None, Some(0));
+    rig.run(9);
+
+    let mut rig = rig.after_power_cut();
+    rig.reopen(disk);
+    let end = block_on(View::open(&rig.array, &PageCache::new(0), disk, rig.head(disk).base)).unwrap();
+    assert!(end.description().snapshot("last").is_some());
+    let client = rig.start(1, disk);
+    assert!(rig.reads_within(5, client, written + 1), "the reopen has passed over the spare copy");
+    // The next owner deletes all that it doesn't need.
+    rig.write(client, written + 1, 1);
+    rig.disconnect(client);
+    rig.run(120);
+    assert!(rig.is_closed(disk) && rig.outlives_power_cut(disk, written + 2));
+}
+
+#[test]
+fn a_spare_copy_is_laid_over_a_checkpoint_that_its_peer_never_heard_of() {
+    let mut rig = Rig::of(3);
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    rig.write(client, 0, 1);
+    rig.run(10);
+    lose_owner_amid_checkpoint(rig, disk, client, 1);
+}
+
+#[test]
+fn a_spare_copy_is_laid_over_the_first_checkpoint_of_an_epoch_however_long_the_one_before_was() {
+    let mut rig = Rig::of(3);
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    (0..50).for_each(|addr| _ = rig.write(client, addr, 1));
+    rig.run(10);
+    rig.disconnect(client);
+    let client = rig.attach(0, disk);
+    lose_owner_amid_checkpoint(rig, disk, client, 50);
+}
+
+#[test]
+fn spare_copies_take_room_only_until_the_owner_has_logged_their_writes() {
+    let (mut rig, disk, _) = without_etcd();
+    let spares =
+        |rig: &Rig| rig.array.files(Folder::Disk(disk)).iter().filter(|name| name.get(25..28) == Some("-f9")).count();
+    let paused = rig.hosts[0].take();
+    rig.run(30);
+    assert_ne!(spares(&rig), 0);
+    rig.hosts[0] = paused;
+    rig.run(10);
+    assert_eq!(spares(&rig), 0);
 }

@@ -9,7 +9,7 @@ use blockpool_block::AttachmentChange::{self, HandoverFrom, HandoverTo};
 use blockpool_block::{Attachments, Block, DiskId, Folder, HeadName};
 use blockpool_disk::{Head, Prospect, Tenure};
 use blockpool_store::testing::MemoryArray;
-use blockpool_store::{Content, End, HomeOp, PageCache, Position, Purpose, View, check, find_end};
+use blockpool_store::{Content, End, HomeOp, PageCache, Position, Purpose, View, check, extend_by_spare, find_end};
 use futures::executor::block_on;
 use std::time::Duration;
 
@@ -66,7 +66,9 @@ impl World {
             // It stays open for a log that takes the lost writes off the home volume. Any other disk that stays open has a
             // holder's log, and so has lost nothing.
             let may_stay_open = has_home && to.attachments.is_empty() && (it.witnessed.is_some() || it.lost.is_some());
-            it.head == from && it.position == to.base && (to.tenure == Tenure::Closed || may_stay_open)
+            // A spare copy gets a new header if the folder has gone on from its mark.
+            let is_at_end = it.position == to.base || it.position.is_spare() && to.base.is_spare();
+            it.head == from && is_at_end && (to.tenure == Tenure::Closed || may_stay_open)
         };
         if to.attachments_since == to.epoch.number && !is_detach && subject.prospects.iter().any(is_reopen) {
             self.accept_reopen(index, &from, &to)?;
@@ -140,10 +142,17 @@ impl World {
 
     /// What a power cut of all hosts and of the array would leave just now (S10).
     pub fn check_folder(&mut self, subject: usize) -> Checked {
-        self.check_folder_has(subject, &self.subjects[subject].history.durable_floor())
+        let durable = self.subjects[subject].history.durable_floor();
+        self.check_folder_has(subject, &durable, &durable)
     }
 
-    fn check_folder_has(&mut self, index: usize, floor: &Floor) -> Checked {
+    /// A reopen after a power cut would have every acknowledged write, if only from a spare copy (S16).
+    pub fn check_reopen_would_lose_nothing(&mut self, subject: usize) -> Checked {
+        let history = &self.subjects[subject].history;
+        self.check_folder_has(subject, &history.durable_floor(), &history.floor(self.now))
+    }
+
+    fn check_folder_has(&mut self, index: usize, floor: &Floor, with_spare: &Floor) -> Checked {
         let (subject, has_gone_back) = (&self.subjects[index], self.array.has_gone_back());
         let Some(head) = self.head(index).filter(|_| !subject.is_deleted) else { return Ok(()) };
         if has_gone_back && !subject.history.has_durable() {
@@ -164,6 +173,9 @@ impl World {
         Verdict::NeededMissing
             .unless(is_whole, || format!("the folder of {:?} gives {end:?}: {values:x?}", subject.id))?;
         subject.history.check_state(floor, &values, Verdict::DurableLost)?;
+        let extended = block_on(extend_by_spare(&array, end.view.clone(), head.epoch))
+            .or_else(|error| Verdict::NeededMissing.because(error.to_string()))?;
+        subject.history.check_state(with_spare, &read_all(&array, &extended), Verdict::DurableLost)?;
         for (name, then) in &subject.snapshots {
             let now = end.view.description().snapshot(name).map(|it| read_at(&array, subject.id, it.position));
             let is_intact = now.is_some_and(|now| now.into_iter().eq(then.iter().copied().map(Some)));
@@ -207,7 +219,8 @@ impl World {
 
     /// The folder alone has all that was acknowledged.
     pub fn check_all_is_logged(&mut self, subject: usize) -> Checked {
-        self.check_folder_has(subject, &self.subjects[subject].history.floor(self.now))
+        let all = self.subjects[subject].history.floor(self.now);
+        self.check_folder_has(subject, &all, &all)
     }
 
     /// A drained plain disk's volume.

@@ -139,7 +139,7 @@ impl World {
         self.crash(owner.host.0 as usize)?;
         self.run_for(Duration::from_secs(13))?;
         assert!(self.has(Fault::EtcdDown), "the trial is too short for this scene");
-        self.check_all_is_logged(0)?;
+        self.check_reopen_would_lose_nothing(0)?;
         (0..self.nodes.len()).try_for_each(|host| self.crash(host))
     }
 
