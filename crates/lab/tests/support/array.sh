@@ -8,6 +8,7 @@ at_one_instant() { local h status; signal_hosts STOP; for h in $(hosts); do awai
 lay() { find "${2:?}" -type f -delete && cp -aT "$1" "$2" || exit 2; }
 head_of() { ls "$1/head"; }
 epoch_of() { echo $((10#$(head_of "$1" | cut -d- -f2))); }
+has_spare() { compgen -G "$1/????????????????????????f[89a-f]*.header" >/dev/null; }
 has_rescue() { compgen -G "$1/????????????????????????f[0-7]*.header" >/dev/null; }
 # exported_byte DISK LENGTH: 1 or 2, if an export begins with so many of that
 exported_byte() { local byte; folder_has "$1" 0 "$2" 2; for byte in 1 2; do [ "$(differing "$W/exported" 0 "$2" $byte)" != 0 ] || { echo $byte; return; }; done; return 1; }

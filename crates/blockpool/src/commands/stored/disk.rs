@@ -226,6 +226,12 @@ async fn find_state(
     if lost.is_some() || head.tenure == Tenure::Deleted || ends_at_rescue {
         return Ok((end, lost.map(Lack::Position)));
     }
+    if tolerance.takes_any_rescue {
+        let extended = store::extend_by_spare(io, end.clone(), head.epoch).await?;
+        if extended.position() != end.position() {
+            return Ok((extended, None));
+        }
+    }
     let counted = match store::find_records(io, &end, head.epoch).await? {
         // A closed disk's checkpoint counts only by becoming the next base (S14).
         _ if head.tenure == Tenure::Closed => head.base,
