@@ -41,6 +41,7 @@ pub async fn create(io: &impl Io, disk: DiskId, epoch: Epoch, description: Descr
 /// call was dropped, make any call again. What the failed one wrote may be in the folder, whole, until then.
 pub struct Writer {
     view: View,
+    base_sequence: u64,
     log: Log,
     job: Weak<Ticket>,
     last_chore: Chore,
@@ -56,6 +57,7 @@ pub struct Writer {
 impl Writer {
     pub fn new(base: View, epoch: Epoch, settings: Settings) -> Writer {
         Writer {
+            base_sequence: base.sequence(),
             view: base,
             log: Log::new(epoch, settings),
             job: Weak::new(),
@@ -65,6 +67,12 @@ impl Writer {
             reverting_to: None,
             unfinished_commit: None,
         }
+    }
+
+    /// For a caller that numbers each epoch's writes anew, and has this number for the base. With the number of the
+    /// earlier epoch, a checkpoint would seem to have a spare copy's writes (S16).
+    pub fn numbered_from(self, base_sequence: u64) -> Writer {
+        Writer { base_sequence, ..self }
     }
 
     pub fn view(&self) -> &View {
@@ -307,9 +315,8 @@ impl Writer {
         Ok(checkpoint)
     }
 
-    /// Each epoch has its own sequence. With the base's, a checkpoint would seem to have a spare copy's writes (S16).
     fn sequence(&self) -> u64 {
-        if self.view.position().epoch == self.log.numbers.epoch { self.view.sequence() } else { 0 }
+        if self.view.position().epoch == self.log.numbers.epoch { self.view.sequence() } else { self.base_sequence }
     }
 
     async fn write_checkpoint(&mut self, io: &impl Io, checkpoint: Checkpoint, sequence: u64) -> Result<View> {

@@ -4,8 +4,7 @@ use crate::guests::Client;
 use crate::rig::Rig;
 use blockpool_block::{DiskId, Folder};
 use blockpool_disk::Command;
-use blockpool_store::{Change, PageCache, View};
-use futures::executor::block_on;
+use blockpool_store::Change;
 
 /// Block 0 is on the array, and block 1 was written 4 s ago.
 fn without_etcd() -> (Rig, DiskId, Client) {
@@ -63,7 +62,7 @@ fn an_owner_goes_on_without_etcd_after_a_long_pause() {
     assert!(rig.outlives_power_cut_and_reopen(disk, 3));
 }
 
-/// The owner's last checkpoint is a snapshot. It dies before it has told its peer, which has one more write.
+/// A snapshot begins with a checkpoint. The owner dies before it has told its peer of that, which has one more write.
 fn lose_owner_amid_checkpoint(mut rig: Rig, disk: DiskId, client: Client, written: u64) {
     let headers = |rig: &Rig| {
         Vec::from_iter(rig.array.files(Folder::Disk(disk)).into_iter().filter(|name| name.ends_with(".header")))
@@ -78,8 +77,6 @@ fn lose_owner_amid_checkpoint(mut rig: Rig, disk: DiskId, client: Client, writte
 
     let mut rig = rig.after_power_cut();
     rig.reopen(disk);
-    let end = block_on(View::open(&rig.array, &PageCache::new(0), disk, rig.head(disk).base)).unwrap();
-    assert!(end.description().snapshot("last").is_some());
     let client = rig.start(1, disk);
     assert!(rig.reads_within(5, client, written + 1), "the reopen has passed over the spare copy");
     // The next owner deletes all that it doesn't need.

@@ -182,6 +182,7 @@ fn a_shutdown_keeps_the_writes_of_a_disk_that_was_moving_as_etcd_stopped() {
 fn a_peer_that_has_rescued_its_log_in_a_partition_lets_no_later_write_be_acknowledged() {
     let (mut rig, disk, guest) = without_etcd();
     rig.cut_off([0]);
+    rig.give(1, rig.now, blockpool_disk::Disks::handle_linger);
     rig.run(15);
     assert!(rig.outlives_power_cut(disk, BLOCKS));
     rig.cut_off([]);
