@@ -13,7 +13,9 @@ use std::path::Path;
 /// The version of everything that identifies volumes on the array, and of early markers.
 const FORMAT_VERSION: u32 = 1;
 /// The content is as in version 1. The number stops the programs that store disks in another way (D14).
-const MARKER_VERSION: u32 = 4;
+const MARKER_VERSION: u32 = 5;
+/// The last that a release without a floor has written.
+const VERSION_OF_0_3_0: u32 = 4;
 /// From this version on, a disk is a folder.
 const FOLDERS_VERSION: u32 = 3;
 pub(crate) const PATH: &str = ".blockpool/marker";
@@ -75,6 +77,11 @@ impl MarkerFile {
         version_of(&self.bytes) >= Some(FOLDERS_VERSION)
     }
 
+    /// Whether the programs that it admitted noted which file a release had left (R33).
+    pub fn has_noted_releases(&self) -> bool {
+        version_of(&self.bytes) >= Some(VERSION_OF_0_3_0)
+    }
+
     /// Gives it the present version. That changes one byte in place, so it can't be torn.
     pub fn raise(&self) -> io::Result<()> {
         const _: () = assert!(MARKER_VERSION < 10);
@@ -88,6 +95,7 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<ClusterId, Error> {
     let cluster = decode_any(bytes)?;
     let step = match version_of(bytes) {
         Some(MARKER_VERSION) => return Ok(cluster),
+        Some(VERSION_OF_0_3_0) => "blockpool 0.3.0; stop that on every host",
         Some(FOLDERS_VERSION) => "a preview of blockpool 0.3.0; stop that on every host",
         _ => "blockpool 0.2.0; drain and stop that",
     };

@@ -4,7 +4,7 @@
 
 use super::mailbox::{Event, Mailbox};
 use blockpool_block::Incarnation;
-use blockpool_cluster::etcd::{Etcd, Named, Roster};
+use blockpool_cluster::etcd::{Etcd, LiveHost, Named, Roster};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
@@ -34,7 +34,7 @@ pub async fn follow(me: Incarnation, etcd: Etcd, mut members: watch::Receiver<Ar
 
 /// A host that doesn't share is a pool by itself.
 fn is_first_of_its_pool(me: Incarnation, roster: &Roster) -> bool {
-    let staying = || roster.hosts.iter().map(|live| &live.member).filter(|member| !member.leaving);
+    let staying = || roster.hosts.iter().map(LiveHost::as_member).filter(|member| !member.leaving);
     staying().any(|member| member.id == me && member.unshared)
         || staying().filter(|member| !member.unshared).map(|member| member.id).min() == Some(me)
 }

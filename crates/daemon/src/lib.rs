@@ -15,6 +15,7 @@ mod catalog;
 mod clients;
 mod clock;
 mod compute;
+mod config_check;
 mod copies;
 mod driver;
 mod errands;
@@ -51,6 +52,7 @@ mod sweeper;
 mod testing;
 mod users;
 
+pub use config_check::check_config;
 pub use generation::Generation;
 pub use keeper::find_etcd;
 pub use lost_indexes::MendIndex;

@@ -344,7 +344,8 @@ async fn join(etcd: &Etcd, me: Incarnation, host: &HostConfig) -> anyhow::Result
         unshared: !host.sharing,
     };
     let visit = until_etcd_answers(async || etcd.latest_visit().await).await?;
-    let membership = etcd.join(LiveHost { member, name: host.name.clone(), address: host.advertised(), visit });
+    let (name, address) = (host.name.clone(), host.advertised());
+    let membership = etcd.join(LiveHost { member, name, address, visit, release: blockpool_host::Release::OWN });
     membership.members().wait_for(|roster| roster.hosts.iter().any(|live| live.member.id == me)).await?;
     Ok(membership)
 }
@@ -353,7 +354,7 @@ async fn follow_members(mut members: watch::Receiver<Arc<Roster>>, addresses: Ad
     loop {
         let roster = members.borrow_and_update().clone();
         roster.hosts.iter().for_each(|live| addresses.learn(live.member.id, live.address));
-        let list = roster.hosts.iter().map(|live| live.member.clone()).collect();
+        let list = roster.hosts.iter().map(LiveHost::as_member).collect();
         mailbox.post(Event::Members(CellMembers { cell: roster.cell, list }));
         if members.changed().await.is_err() {
             return;

@@ -1,9 +1,10 @@
 //! What hosts say to each other, and its form on the wire.
 
+use crate::Release;
 use serde::{Deserialize, Serialize};
 
-/// Links agree on this when they are made.
-pub const PROTOCOL_VERSION: u32 = 19;
+/// Links agree on this when they are made. A change stops every daemon of a site at once, so raise [`Release::OWN`] instead.
+pub const PROTOCOL_VERSION: u32 = 20;
 
 /// No encoded message is longer.
 pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
@@ -19,6 +20,14 @@ pub enum Message {
 pub struct DecodeError(#[from] postcard::Error);
 
 impl Message {
+    /// A host drops its link at a message that it can't read, so no other is sent to it.
+    pub fn is_known_to(&self, receiver: Release) -> bool {
+        match self {
+            Message::Pool(_) => receiver.pool == Release::OWN.pool,
+            Message::Disk(message) => receiver.level >= level_of(message),
+        }
+    }
+
     /// Appends to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
         postcard::to_io(self, out).expect("writing to memory can't fail");
@@ -27,4 +36,9 @@ impl Message {
     pub fn decode(bytes: &[u8]) -> Result<Message, DecodeError> {
         Ok(postcard::from_bytes(bytes)?)
     }
+}
+
+/// The first level that can read this message of the log, with all that is nested in it.
+fn level_of(_message: &blockpool_disk::Message) -> u32 {
+    Release::FIRST_LEVEL
 }

@@ -103,8 +103,8 @@ async fn a_marker_of_another_cluster_or_of_an_unknown_format_is_refused() {
     assert!(host.probe().await.unwrap_err().to_string().contains("another cluster"));
     assert!(host.write(session, &disk, 0, block(9)).await.is_err());
 
-    fs::write(site.mount.join(".blockpool/marker"), r#"{"version":5,"cluster":1}"#).unwrap();
-    assert!(host.probe().await.unwrap_err().to_string().contains("format 5"));
+    fs::write(site.mount.join(".blockpool/marker"), r#"{"version":6,"cluster":1}"#).unwrap();
+    assert!(host.probe().await.unwrap_err().to_string().contains("format 6"));
 }
 
 #[tokio::test]

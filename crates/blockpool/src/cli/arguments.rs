@@ -80,11 +80,14 @@ pub enum Command {
         #[arg(long)]
         allow_older: bool,
     },
-    /// Convert a drained and stopped cluster of version 0.2.0
+    /// Finish an upgrade, after which no host can go back
     ///
-    /// etcd and the array must run. A cluster that is not drained is refused, and nothing is changed. If it is
-    /// interrupted, run it again. See docs/upgrading.md.
+    /// Run it once every host runs this version. From 0.3.0 or earlier, run it while every daemon is stopped, and from
+    /// 0.2.0 drain first. etcd and the array must run. If it is interrupted, run it again. See docs/upgrading.md.
+    #[command(args_conflicts_with_subcommands = true)]
     Upgrade {
+        #[command(subcommand)]
+        command: Option<UpgradeCommand>,
         /// Only for version 0.1.0: the names and records that it had in etcd after its last drain
         file: Option<PathBuf>,
         /// The old cluster's etcd is lost: convert only the array, and then run `blockpool recover`
@@ -98,6 +101,9 @@ pub enum Command {
         #[arg(long, requires = "without_etcd")]
         trust_files: bool,
     },
+    /// Judge the configuration
+    #[command(subcommand)]
+    Config(ConfigCommand),
     #[command(flatten)]
     Cluster(ClusterCommand),
     /// Give disks to libvirt's VMs
@@ -178,6 +184,24 @@ pub enum ClusterCommand {
         #[arg(long)]
         powered_off: bool,
     },
+}
+
+#[derive(Subcommand)]
+pub enum UpgradeCommand {
+    /// Show which host runs which version, and what to do next
+    Status {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum ConfigCommand {
+    /// Say whether this version accepts the file, and what it names on this machine
+    ///
+    /// It needs no daemon, etcd or array, and changes nothing. Run it before a restart.
+    Check,
 }
 
 #[derive(Subcommand)]

@@ -46,6 +46,7 @@ pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
     }
     // An array that had lost its marker keeps the new one, which `blockpool recover` needs.
     if ours.is_none() {
+        super::upgrade::keep_own_floor(&Notices::new(array.clone(), cluster)).await?;
         ensure_empty(&array).await?;
     }
     array.keep_spare_room().await?;

@@ -153,6 +153,7 @@ impl Operator {
         };
         let mut user = timeout(limit, ask_twice).await.ok().flatten();
         if user.is_none() {
+            self.contacts.ensure_is_not_of_other_version(&host, address).await?;
             self.contacts.hang_up(address).await;
             user = self.etcd.living_holder(token).await?.map(|pid| TokenUser::Idle { pid });
         }

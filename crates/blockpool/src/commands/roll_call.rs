@@ -164,6 +164,7 @@ impl Operator {
         };
         let silence = match timeout(CONNECTED_WITHIN, TcpStream::connect(entry.address)).await {
             Ok(Ok(_)) if why == TIMED_OUT => Silence::Paused,
+            _ if blockpool_cluster::links::is_other_version(&why) => Silence::Unexplained,
             Ok(Err(error))
                 if error.kind() == ErrorKind::ConnectionRefused
                     && !entry.is_forwarded

@@ -4,14 +4,20 @@ use super::site::Site;
 use anyhow::{Context, Result};
 use std::ffi::CString;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 /// Runs that subcommand of the site's manager. It gets none of the hook's pipes, since the manager waits until those are closed.
 pub fn spawn(site: &Site, subcommand: &str, arguments: impl IntoIterator<Item = String>) -> Result<()> {
-    let mut command = Command::new(std::env::current_exe()?);
+    let mut command = Command::new(installed_program(std::env::current_exe()?));
     command.arg("--config").arg(&site.config_path).args([site.manager.word(), subcommand]).args(arguments);
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
     command.spawn().map(drop).with_context(|| format!("can't start the hook's process `{subcommand}`"))
+}
+
+/// Once a package has replaced a running program, Linux adds a word to its path. The new program is at the plain one.
+fn installed_program(running: PathBuf) -> PathBuf {
+    running.to_str().and_then(|path| path.strip_suffix(" (deleted)")).map(PathBuf::from).unwrap_or(running)
 }
 
 /// To the system's log, since libvirt drops what a hook that succeeds has printed.

@@ -124,7 +124,7 @@ impl Ledger {
 
     /// Waits until no other process retries the owed steps. One from before an upgrade may never succeed, and has another lock.
     pub fn lock_for_retries(&self) -> Result<File> {
-        lock(&self.folder.join(format!("retries-{}", blockpool_host::PROTOCOL_VERSION)))
+        lock(&self.folder.join(format!("retries-of-level-{}", blockpool_host::Release::OWN.level)))
     }
 
     /// Waits until no other process decides whether to attach this disk.

@@ -39,6 +39,21 @@ pub enum EtcdError {
         "etcd holds the records of blockpool 0.2.0; drain and stop that, and run `blockpool upgrade` (docs/upgrading.md)"
     )]
     NotUpgraded,
+    #[error(
+        "this program is too new for the site, which runs blockpool 0.3.0 or its preview; stop that on every host, and \
+         run `blockpool upgrade` (docs/upgrading.md)"
+    )]
+    WithoutFloor,
+    #[error(
+        "this program is too old for the site: it has level {level}, and the site's floor is {floor}; upgrade the package"
+    )]
+    ProgramTooOld { level: u32, floor: u32 },
+    #[error(
+        "this program is too new for the site: it has level {level}, and the site's floor is {floor}; upgrade every host \
+         to the release with level {} first, and run `blockpool upgrade` with that (docs/upgrading.md)",
+        floor + 1
+    )]
+    ProgramTooNew { level: u32, floor: u32 },
     #[error("`blockpool upgrade` has not finished; if it was interrupted, run it again")]
     Upgrading,
     #[error("another program has just written to etcd; stop it, and run `blockpool upgrade` again")]

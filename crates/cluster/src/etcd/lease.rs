@@ -112,11 +112,12 @@ impl Lease {
         let same_replicas = Compare::value(keys::REPLICAS, CompareOp::Equal, encode(&entry.replicas));
         let join = TxnOp::put(key, value, Some(PutOptions::new().with_lease(lease)));
         let mut then = vec![join];
-        // The operator took it for gone when it was only paused or cut off.
+        let mut when = vec![unchanged(&host_key, stored.mod_revision()), same_replicas];
+        // The operator took it for gone when it was only paused or cut off, and may have raised the floor since.
         if entry.retired || entry.powered_off {
+            when.push(self.etcd.while_admitted().await?);
             then.push(put(&host_key, encode(&HostEntry { retired: false, powered_off: false, ..entry.clone() })));
         }
-        let when = vec![unchanged(&host_key, stored.mod_revision()), same_replicas];
         let outcome = self.etcd.txn(when, then, vec![get(keys::REPLICAS)]).await?;
         match outcome.first(0).map(decode).transpose()? {
             _ if outcome.held => Ok(()),

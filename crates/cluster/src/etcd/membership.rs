@@ -6,6 +6,7 @@ use super::endpoints::ONE_ROUND;
 use super::lease::{self, Lease};
 use super::{Etcd, EtcdError, keys};
 use blockpool_block::{Cell, HostId, Incarnation, Member, VisitId};
+use blockpool_host::Release;
 use etcd_client::{Client, EventType, KeyValue, WatchOptions, WatchResponse};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -32,6 +33,15 @@ pub struct LiveHost {
     pub address: SocketAddr,
     /// The latest visit that etcd had when it started, which is usually its own (R19).
     pub visit: Option<VisitId>,
+    #[serde(default)]
+    pub release: Release,
+}
+
+impl LiveHost {
+    /// As this program sees it: a host whose pool has another version shares nothing with it.
+    pub fn as_member(&self) -> Member {
+        Member { unshared: self.member.unshared || self.release.pool != Release::OWN.pool, ..self.member.clone() }
+    }
 }
 
 /// The members of one cell, in order of id.

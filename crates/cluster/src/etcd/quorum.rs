@@ -3,6 +3,7 @@
 use super::certificates::{Holding, holdings, serials};
 use super::client::{count_all, decode, get, get_all, send};
 use super::endpoints::{Endpoints, ONE_ROUND, Patience};
+use super::floor::StoredCluster;
 use super::registry::{HostEntry, host_id};
 use super::{Etcd, EtcdError, keys};
 use crate::tls::{Credentials, Serial};
@@ -157,7 +158,7 @@ async fn take_census(mut client: Client, host: Option<&str>, cluster_id: Option<
         members: members.map(|(index, member)| EtcdMember { domain: domain(index), ..member.into() }).collect(),
         revoked: serials(read.all(1)),
         certificates: read.count(2),
-        cluster: read.first(3).map(decode).transpose()?,
+        cluster: read.first(3).map(decode).transpose()?.map(StoredCluster::name),
         host: read.first(0).map(decode).transpose()?,
     })
 }

@@ -4,6 +4,7 @@
 //! written last, by the transaction that ends the claim, and no host or command does anything without that name.
 
 use super::client::{GETS_PER_TXN, decode, delete, delete_all, encode, get, put, unchanged};
+use super::floor::put_cluster;
 use super::witnesses::put_witness;
 use super::{Etcd, EtcdError, HostEntry, Named, keys};
 use blockpool_block::{ClusterId, DiskId, DiskRecord, Image};
@@ -115,9 +116,9 @@ impl Rebuild {
     }
 
     /// Lets hosts and commands in.
-    pub async fn finish(self) -> Result<(), EtcdError> {
+    pub async fn finish(self, floor: u32) -> Result<(), EtcdError> {
         let cluster = self.claim.succession.new;
-        match self.write(vec![put(keys::CLUSTER, encode(&cluster)), delete(keys::RECOVERY)]).await {
+        match self.write(vec![put_cluster(cluster, floor), delete(keys::RECOVERY)]).await {
             // The answer to an attempt that succeeded may have been lost.
             Err(EtcdError::Overtaken) if self.etcd.cluster().await.is_ok_and(|now| now == Some(cluster)) => Ok(()),
             result => result,

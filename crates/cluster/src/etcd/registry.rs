@@ -6,6 +6,7 @@
 use super::client::{decode, delete, encode, get, put, unchanged};
 use super::{Etcd, EtcdError, keys};
 use blockpool_block::{HostId, Incarnation};
+use blockpool_host::Release;
 use etcd_client::KeyValue;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -23,6 +24,12 @@ pub struct HostEntry {
     #[serde(default)]
     pub nbd_socket: Option<String>,
     pub replicas: usize,
+    /// That of its latest daemon. The default if that was 0.3.0, or has not started since a recovery.
+    #[serde(default)]
+    pub release: Release,
+    /// The same in the operator's words, such as 0.4.0.
+    #[serde(default)]
+    pub version: Option<String>,
     /// The N of a later daemon of this host, which was refused for that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wished_replicas: Option<usize>,
@@ -46,6 +53,11 @@ pub struct Whereabouts {
 }
 
 impl HostEntry {
+    /// Whether it keeps the floor from rising to this level. A host that is down counts, since it may only be cut off.
+    pub fn is_below(&self, level: u32) -> bool {
+        !self.retired && self.release.level < level
+    }
+
     /// An entry for each daemon that this one has replaced.
     pub fn predecessors(&self) -> impl Iterator<Item = HostEntry> {
         self.replaced.iter().map(|&(id, address)| {
@@ -81,6 +93,7 @@ impl Etcd {
         let host = host_id(name);
         let key = keys::host(host);
         loop {
+            let is_admitted = self.while_admitted().await?;
             let outcome = self.read(vec![get(&key)]).await?;
             let before = outcome.first(0).map(decode::<HostEntry>).transpose()?;
             if let Some(before) = &before {
@@ -106,13 +119,15 @@ impl Etcd {
                 is_forwarded,
                 nbd_socket: nbd_socket.clone(),
                 replicas,
+                release: Release::OWN,
+                version: Some(env!("CARGO_PKG_VERSION").into()),
                 wished_replicas: None,
                 retired: false,
                 powered_off: false,
                 replaced,
             };
             let revision = outcome.first(0).map_or(0, KeyValue::mod_revision);
-            let when = vec![unchanged(&key, revision), unchanged(&keys::run(id), 0)];
+            let when = vec![unchanged(&key, revision), unchanged(&keys::run(id), 0), is_admitted];
             let then = vec![put(&key, encode(&entry)), put(&keys::run(id), Vec::new()), delete(&keys::member(host))];
             if self.txn(when, then, vec![]).await?.held {
                 return Ok(id);

@@ -6,11 +6,13 @@ use super::client::{
     COMMAND_PATIENCE, GETS_PER_TXN, Outcome, decode, delete_all, encode, get, get_all, put, send, unchanged,
 };
 use super::endpoints::Endpoints;
+use super::floor::{StoredCluster, put_cluster};
 use super::identity::{Format, Identity};
 use super::{EtcdError, Named, keys};
 use crate::tls::Credentials;
 use blockpool_block::{ClusterId, DiskRecord, VisitId};
 use blockpool_disk::{Head, Witness};
+use blockpool_host::Release;
 use etcd_client::{Compare, CompareOp, KeyValue, Txn, TxnOp};
 use serde::de::DeserializeOwned;
 
@@ -62,7 +64,7 @@ impl OldEtcd {
     }
 
     pub fn cluster(&self) -> Result<Option<ClusterId>, EtcdError> {
-        Ok(self.values(keys::CLUSTER)?.pop().map(|(_, cluster)| cluster))
+        Ok(self.values(keys::CLUSTER)?.pop().map(|(_, cluster)| StoredCluster::name(cluster)))
     }
 
     pub fn latest_visit(&self) -> Result<Option<VisitId>, EtcdError> {
@@ -104,7 +106,9 @@ impl OldEtcd {
             self.write_as(self.identity.format, vec![self.identity.holds()], changes.into()).await?;
         }
         let void = VOID.map(|key| delete_all(&format!("{}{key}", keys::ALL)));
-        self.write_as(Format::Present(self.identity.number()), vec![self.identity.holds()], void.into()).await
+        let last =
+            void.into_iter().chain(self.cluster()?.map(|name| put_cluster(name, Release::FIRST_LEVEL))).collect();
+        self.write_as(Format::Present(self.identity.number()), vec![self.identity.holds()], last).await
     }
 
     /// The identity afterwards decides, since the answer to an attempt that succeeded may have been lost.

@@ -13,7 +13,7 @@ mod traffic;
 
 pub use frame::Splitter;
 pub use health::{ArrayHealth, Trouble};
-pub use hello::{Caller, Greeted, Lane, answer, dial};
+pub use hello::{Caller, Greeted, Lane, answer, dial, is_other_version};
 pub use operator::{Answer, HostClient, HostStatus, Question, TokenUser, serve_operator};
 pub use readers::{Content, Reader, Reading};
 pub use table::{Dial, LinkStats, Links};

@@ -135,6 +135,8 @@ pub enum Answer {
     Inspected(Result<(), String>),
     Boots(Vec<DiskBoot>),
     SeesVisit(Sight),
+    /// The question is from a later release.
+    NotUnderstood,
 }
 
 type Asked = (Question, oneshot::Sender<Answer>);
@@ -147,7 +149,7 @@ impl HostClient {
     pub async fn connect(address: SocketAddr, credentials: &Credentials) -> io::Result<HostClient> {
         let tls = credentials.client().map_err(io::Error::other)?;
         let socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-        let stream = greet(tls, socket, CallFor::Operator).await?;
+        let (stream, _) = greet(tls, socket, CallFor::Operator).await?;
         drop(credentials.gate.admit(&stream).await?);
         let (sender, questions) = mpsc::channel(64);
         tokio::spawn(converse(stream, questions));
@@ -266,7 +268,14 @@ impl HostClient {
         let (sender, answer) = oneshot::channel();
         // If this fails it drops `sender`, which the next line reports.
         let _ = self.0.send((question, sender)).await;
-        answer.await.map_err(|_| io::Error::new(io::ErrorKind::ConnectionAborted, "the host closed the connection"))
+        match answer.await {
+            Ok(Answer::NotUnderstood) => Err(io::Error::new(
+                io::ErrorKind::Unsupported,
+                "the host is too old for this; see `blockpool upgrade status`",
+            )),
+            Ok(answer) => Ok(answer),
+            Err(_) => Err(io::Error::new(io::ErrorKind::ConnectionAborted, "the host closed the connection")),
+        }
     }
 }
 
@@ -307,8 +316,12 @@ where
     let listen = async {
         let mut open = JoinSet::new();
         loop {
-            let (number, question): (u64, Question) = read_json(&mut reader, MAX_QUESTION_BYTES).await?;
+            let (number, question): (u64, serde_json::Value) = read_json(&mut reader, MAX_QUESTION_BYTES).await?;
             let Ok(place) = sender.clone().reserve_owned().await else { return Ok(()) };
+            let Ok(question) = serde_json::from_value(question) else {
+                place.send((number, Some(Answer::NotUnderstood)));
+                continue;
+            };
             let answer = respond(question);
             open.spawn(async move { drop(place.send((number, answer.await))) });
             while open.try_join_next().is_some() {}

@@ -4,7 +4,7 @@ use super::frame::{self, Splitter};
 use super::hello::{Greeted, Lane};
 use crate::socket::{Buffers, Established, Interest, Poller, Socket};
 use blockpool_block::{Incarnation, Map};
-use blockpool_host::{Input, MAX_MESSAGE_BYTES, Message};
+use blockpool_host::{Input, MAX_MESSAGE_BYTES, Message, Release};
 use std::collections::VecDeque;
 use std::io;
 use std::ops::RangeFrom;
@@ -59,6 +59,8 @@ impl std::ops::Add for LinkStats {
 
 struct Link {
     route: RouteId,
+    /// That of the other end.
+    release: Release,
     socket: Socket,
     splitter: Splitter,
 }
@@ -204,13 +206,13 @@ impl Links {
 
     fn adopt(
         &mut self,
-        Greeted { peer, lane, stream, pass }: Greeted,
+        Greeted { peer, lane, release, stream, pass }: Greeted,
         place: fn(&mut Route) -> &mut Option<u64>,
         buffers: &mut Buffers,
     ) -> io::Result<()> {
         let token = self.tokens.next().expect("tokens never run out");
         let socket = Socket::new(Established::try_from(stream)?.with_pass(pass), &self.poller, token)?;
-        self.links.insert(token, Link { route: (peer, lane), socket, splitter: Splitter::default() });
+        self.links.insert(token, Link { route: (peer, lane), release, socket, splitter: Splitter::default() });
         let route = self.routes.entry((peer, lane)).or_default();
         route.failures_in_a_row = 0;
         if let Some(abandoned) = place(route).replace(token) {
@@ -307,7 +309,9 @@ impl Link {
                 && let Some((message, bytes)) = route.queue.pop_front()
             {
                 route.queued_bytes -= bytes;
-                frame::append(batch, |out| message.encode(out));
+                if message.is_known_to(self.release) {
+                    frame::append(batch, |out| message.encode(out));
+                }
             }
             let taken = self.socket.send(&[io::IoSlice::new(batch)])?;
             assert_eq!(taken, batch.len(), "TLS takes all while it holds nothing back");

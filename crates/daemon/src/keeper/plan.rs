@@ -115,6 +115,8 @@ mod tests {
             is_forwarded: false,
             nbd_socket: None,
             replicas: 1,
+            release: Default::default(),
+            version: None,
             wished_replicas: None,
             retired: false,
             powered_off: false,

@@ -4,12 +4,12 @@
 //! in. A disk's folder appears whole or not at all, and only then are its old files moved aside. So a run that follows an
 //! interrupted one finds each disk whole in one of the two formats.
 
+use super::first_floor;
 use super::old_disk::OldDisk;
-use super::preview;
 use super::survey::{self, BLOCKS_PER_READ, LostEtcd, MEMBERS_END_WITHIN, Surveyed};
 use crate::commands::folders::{Backup, CheckedImage, NewFolder, Reader, Storage, make_folder};
 use crate::commands::manifests::next_name;
-use crate::commands::{Bars, first_failure, notice, some_of};
+use crate::commands::{Bars, Operator, first_failure, notice, some_of};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::manifests::{self, Manifest, Unreadable};
 use blockpool_array::{Array, ArrayConfig, DISKS_FOLDER, MarkerFile, identity_link};
@@ -33,7 +33,8 @@ const DISKS_AT_ONCE: usize = 8;
 
 pub async fn upgrade(config: &Config, lost_etcd: LostEtcd, bars: Bars) -> Result<()> {
     let ArrayConfig::Files { directory: folder, .. } = &config.array else {
-        bail!("the stand-in array can't be upgraded; make a new lab");
+        let operator = Operator::connect(config).await;
+        return operator.context("only the floor of a lab with the stand-in array can be raised")?.raise_floor().await;
     };
     let marker = MarkerFile::lock(folder)?;
     let (array, old) = (Array::new(&config.array, Some(marker.cluster())), Storage::Backup(Backup::open(folder)?));
@@ -49,15 +50,12 @@ pub async fn upgrade(config: &Config, lost_etcd: LostEtcd, bars: Bars) -> Result
     let disks = match &etcd {
         Some(etcd) if etcd.cluster()?.is_some() => survey::by_etcd(etcd, folder, marker.cluster())?,
         None if has_only_folders(&marker, folder)? => {
-            if !marker.is_raised() {
-                let next = match is_set_up {
-                    true => preview::ask_etcd(config, folder, &marker, lost_etcd).await?,
-                    false => "Run `blockpool init --recover`.",
-                };
-                return preview::upgrade(config, folder, &marker, next).await;
-            }
-            notice("The array has this version's format already.");
-            return Ok(());
+            return match is_set_up {
+                true => first_floor::upgrade(config, folder, &marker, lost_etcd).await,
+                false => {
+                    first_floor::upgrade_array_alone(config, folder, &marker, "Run `blockpool init --recover`.").await
+                }
+            };
         }
         _ if let LostEtcd::TrustArray { is_of_one_instant } = lost_etcd => {
             survey::by_manifests(folder, marker.cluster(), is_of_one_instant)?

@@ -2,9 +2,11 @@
 
 mod convert;
 mod first_daemons;
+mod first_floor;
 mod first_version;
+mod floor;
 mod old_disk;
-mod preview;
+mod progress;
 mod redo_log;
 mod released;
 mod survey;
@@ -12,5 +14,7 @@ mod survey;
 pub use convert::upgrade;
 pub(super) use first_daemons::ensure_old_daemons_have_ended;
 pub use first_version::upgrade_first_version;
+pub(super) use floor::{floor_on_array, keep_own_floor};
 pub(super) use old_disk::{OldContent, OldDisk, OldPieces, ensure_no_saved_logs};
+pub use progress::{HostRelease, UpgradeStatus, upgrade_status};
 pub use survey::LostEtcd;

@@ -5,10 +5,9 @@ use super::page::Procedure;
 use super::setting_up::managed_site;
 use super::site::{ANY, HOSTS, Site};
 
-pub fn hosts_are_upgraded_under_their_guests(guide: &Procedure) {
+pub fn hosts_are_restarted_under_their_guests(guide: &Procedure) {
     let site = Site::install();
     let guests = start_guests(&site);
-    HOSTS.iter().for_each(|host| site.give_package(host, "blockpool_NEW.deb"));
     site.run(guide.next("systemctl restart"));
     for host in HOSTS {
         let starts = site.sh(host, "grep -c ' serving ' /site/$HOSTNAME/blockpool.log");

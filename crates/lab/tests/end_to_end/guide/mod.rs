@@ -55,7 +55,7 @@ procedures! {
     running_vms::disks_are_deleted_and_their_neighbours_spared: OPERATIONS, ["Deleting disks"];
     running_vms::files_are_adopted_backed_up_and_released: OPERATIONS, ["Existing disks and backups"];
     running_vms::blockpool_is_taken_out: OPERATIONS, ["Taking blockpool out"];
-    maintenance::hosts_are_upgraded_under_their_guests: OPERATIONS, ["Restarting or upgrading"];
+    maintenance::hosts_are_restarted_under_their_guests: OPERATIONS, ["Restarting or upgrading"];
     maintenance::a_host_is_taken_out: OPERATIONS, ["Taking a host out"];
     maintenance::a_host_gets_a_new_address: OPERATIONS, ["A new address"];
     maintenance::the_site_is_shut_down_and_started: OPERATIONS, ["Shutting the site down"];
@@ -63,7 +63,8 @@ procedures! {
     trouble::a_dead_host_and_a_killed_writer_lose_nothing: OPERATIONS, ["Is it safe on my storage?"];
     trouble::a_write_through_disk_is_freed_before_the_fence: OPERATIONS, ["While a former owner is unfenced"];
     trouble::the_advice_for_alerts_brings_disks_back: OPERATIONS, ["Alerts"];
-    upgrading::the_preview_is_upgraded: UPGRADING, ["From the preview of 0.3.0"];
+    upgrading::hosts_are_upgraded_and_go_back_under_their_guests: UPGRADING, ["Host by host", "Going back", "Raising the floor"];
+    upgrading::a_site_of_0_3_0_is_upgraded_under_its_guests: UPGRADING, ["From 0.3.0"];
     upgrading::a_cluster_of_0_2_0_is_upgraded: UPGRADING, ["From 0.2.0"];
     upgrading::an_array_of_0_2_0_is_upgraded_without_its_etcd: UPGRADING, ["If the old etcd is lost"];
     upgrading::a_cluster_of_0_1_0_is_upgraded: UPGRADING, ["From 0.1.0"];

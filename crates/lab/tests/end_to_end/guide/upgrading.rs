@@ -6,16 +6,38 @@ use super::running_vms::{assert_overlay_shows, make_overlay};
 use super::site::{ANY, HOSTS, Site};
 use serde_json::{Value, json};
 
-/// Only the marker is the preview's. `crate::upgrading` has its real data.
-pub fn the_preview_is_upgraded(guide: &Procedure) {
+/// Both packages are this version's. The scripts in `regressions/upgrading` have real neighbours.
+pub fn hosts_are_upgraded_and_go_back_under_their_guests(guide: &Procedure) {
+    let site = Site::install();
+    let guests = start_guests(&site);
+    for host in HOSTS {
+        site.give_package(host, "blockpool_NEW.deb");
+        site.give_package(host, "blockpool_OLD.deb");
+    }
+    site.run(guide.next("blockpool_NEW.deb"));
+    site.run(guide.next("blockpool_OLD.deb"));
+    for host in HOSTS {
+        let starts = site.sh(host, "grep -c ' serving ' /site/$HOSTNAME/blockpool.log");
+        assert_eq!(starts, "3\n", "the daemon of {host} should have started three times");
+    }
+    site.run(guide.next("blockpool upgrade status"));
+    assert_nothing_lost(&site, "array", guests);
+}
+
+/// Only the marker and the cluster's key are those of 0.3.0. `regressions/upgrading` has its real programs.
+pub fn a_site_of_0_3_0_is_upgraded_under_its_guests(guide: &Procedure) {
     let site = Site::install();
     let guests = start_guests(&site);
     HOSTS.iter().for_each(|host| site.give_package(host, "blockpool_NEW.deb"));
     site.run(guide.next("apt install"));
-    site.sh(ANY, "printf 3 | dd of=/srv/blockpool/.blockpool/marker bs=1 seek=11 conv=notrunc,fsync");
-    site.sh(ANY, "! blockpool disk create refused --size 1M");
+    site.run(guide.next("systemctl stop"));
+    site.sh(ANY, "printf 4 | dd of=/srv/blockpool/.blockpool/marker bs=1 seek=11 conv=notrunc,fsync");
+    let cluster = site.sh(ANY, &format!("{ETCDCTL} get /blockpool/cluster --print-value-only"));
+    site.sh(ANY, &format!("{ETCDCTL} put /blockpool/cluster {}", cluster.parse::<Value>().unwrap()["name"]));
+    assert!(site.start(ANY, "blockpool disk create refused --size 1M").finish().stderr.contains("too new"));
     site.run(guide.next("blockpool upgrade"));
     site.wait_until_serving(&HOSTS);
+    site.run(guide.next("blockpool-etcd"));
     assert_nothing_lost(&site, "array", guests);
 }
 

@@ -214,7 +214,7 @@ fn an_upgrade_that_is_killed_again_and_again_is_finished_by_the_next_run() {
         };
         let assert_all_are_locked_out = |at: &usize| {
             let marker = fs::read_to_string(cluster.volumes_dir().join(".blockpool/marker")).unwrap();
-            assert!(marker.starts_with("{\"version\":4,") && !everything(&cluster)[1].contains("number_in_format_2"));
+            assert!(marker.starts_with("{\"version\":5,") && !everything(&cluster)[1].contains("number_in_format_2"));
             if etcd.is_some() || *at == 1 {
                 assert!(cluster.fails("recover").contains("blockpool upgrade"));
             }
