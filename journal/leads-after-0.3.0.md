@@ -12,7 +12,7 @@ The models that made and tested the fixes read these gaps in the code. None has 
 | Readers | One may reconnect to other content if its VM migrates or is saved while its daemon is down. A copy with several connections may be short if an interrupted resize has left the old size in etcd |
 | Imports | A raw disk that holds one container or compressed stream and only zeros besides is converted, unless it is named `.raw`. A writer that stalls for a whole import goes unnoticed |
 | Upgrades | A clone without a digest that the preview has upgraded is not served, and its release is unchecked. A slow copy of 0.2.0's array in which blocks were only overwritten passes |
-| Saved VMs | A used save may come back if its host dies before the watcher notes a new disk, or if the mount is bare while etcd is full or lost. A save made without etcd stops protecting what it reads if its host reboots first. `image delete` takes an image that only a saved VM reads, which was seen once |
+| Saved VMs | A used save may come back if a restored VM gets a disk by `virsh` itself, writes only to that, and its host dies before the watcher has seen it. A save made without etcd stops protecting what it reads if its host reboots first. `image delete` takes an image that only a saved VM reads, which was seen once |
 | Deletes | One without etcd asks about neither readers nor LUNs. `has_lost_its_log` takes a look for a rescue that has timed out for none |
 | Mounts | A replica that keeps being refreshed could gain a silent newcomer's visit, and so count as confirmed |
 | Drives | Notes of readers from before an upgrade list no sockets, so a second idle drive may read on in new content |

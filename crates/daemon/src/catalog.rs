@@ -275,7 +275,8 @@ impl Catalog {
         asked: &str,
     ) -> Result<(ExportInfo, Opened), String> {
         let unknown = || format!("disk {name} has no snapshot {asked:?}; see `blockpool disk snapshots {name}`");
-        let &Snapshot { position, size_bytes, ref origin, .. } = description.snapshot(asked).ok_or_else(unknown)?;
+        let &Snapshot { position, size_bytes, ref origin, .. } =
+            description.snapshot(asked).filter(|it| !it.is_kept()).ok_or_else(unknown)?;
         origin.iter().try_for_each(|image| self.check_index(name, image))?;
         let export = blockpool_disk::Export {
             disk: *id,
@@ -388,7 +389,11 @@ impl Exports for Catalog {
 
     async fn dirty_bitmaps(&mut self, asked: &str) -> Result<Vec<DirtyBitmap>, String> {
         let snapshots = if asked.contains('/') { self.open(asked).await?.1.snapshots } else { Vec::new() };
-        Ok(snapshots.into_iter().map(|it| DirtyBitmap { alias: it.pinned_name(), name: it.name }).collect())
+        Ok(snapshots
+            .into_iter()
+            .filter(|it| !it.is_kept())
+            .map(|it| DirtyBitmap { alias: it.pinned_name(), name: it.name })
+            .collect())
     }
 
     async fn open(&mut self, asked: &str) -> Result<(ExportInfo, Opened), String> {

@@ -31,7 +31,8 @@ pub struct Opened {
 
 impl Opened {
     pub fn aspects(&self, contexts: &[Context]) -> Box<[Aspect]> {
-        let position_of = |name: &str| self.snapshots.iter().find(|it| it.is_named(name)).map(|it| it.position);
+        let position_of =
+            |name: &str| self.snapshots.iter().find(|it| it.is_named(name) && !it.is_kept()).map(|it| it.position);
         let aspect = |context: &Context| match context {
             Context::Allocation => Aspect::Zeros,
             Context::DirtyBitmap(name) => Aspect::ChangesFrom(position_of(name)),

@@ -71,6 +71,11 @@ impl Description {
         self.snapshots.iter().find(|snapshot| snapshot.is_named(name))
     }
 
+    /// See [`Snapshot::KEPT`].
+    pub fn kept(&self) -> Option<&Snapshot> {
+        self.snapshot(Snapshot::KEPT)
+    }
+
     /// Those that the disk and its snapshots rest on. One may come several times.
     pub fn images(&self) -> impl Iterator<Item = &Image> {
         self.origin.iter().chain(self.snapshots.iter().flat_map(|snapshot| &snapshot.origin))
@@ -103,7 +108,7 @@ impl Description {
             }
             Change::Snapshot { name, id, .. } => match self.snapshot(name) {
                 Some(other) if other.id != *id => Error::refused(format!("the disk already has a snapshot {name:?}")),
-                None if self.snapshots.len() >= Snapshot::MOST => {
+                None if self.snapshots.len() >= Snapshot::MOST && name != Snapshot::KEPT => {
                     Error::refused(format!("a disk may have {} snapshots; delete one first", Snapshot::MOST))
                 }
                 _ => Ok(()),

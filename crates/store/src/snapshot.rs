@@ -25,6 +25,14 @@ impl Snapshot {
     /// A disk has no more. Each checkpoint lists them all, and each deletion of files reads their headers.
     pub const MOST: usize = 256;
 
+    /// What a VM's start has reset although a save or an overlay needed it. Its id is the last writer of that content.
+    /// The first write that is logged deletes it. No user's snapshot has a colon in its name.
+    pub const KEPT: &str = "kept:";
+
+    pub fn is_kept(&self) -> bool {
+        self.name == Snapshot::KEPT
+    }
+
     /// A second name, which a later snapshot of the same name doesn't have.
     pub fn pinned_name(&self) -> String {
         Snapshot::pin(&self.name, self.id)

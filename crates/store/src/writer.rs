@@ -91,6 +91,9 @@ impl Writer {
         if cut.end() > self.view.description().blocks() {
             return Error::refused(format!("block {} is beyond the disk's end", cut.end() - 1));
         }
+        if self.view.description().kept().is_some() {
+            self.change(io, &Change::DeleteSnapshot { name: Snapshot::KEPT.into() }, self.sequence()).await?;
+        }
         if self.is_checkpoint_due() {
             self.checkpoint(io).await?;
         }
@@ -104,6 +107,11 @@ impl Writer {
         let is_long = tail.len() >= MAX_TAIL_BATCHES.min(settings.checkpoint_batches.into())
             || tail.iter().map(|batch| batch.entries).sum::<usize>() >= settings.checkpoint_entries as usize;
         (is_long && !planted!(TailUnbounded)) || !rescues.is_empty()
+    }
+
+    /// A rescue file brings writes with no checkpoint before them, so [`Snapshot::KEPT`] may still be listed.
+    fn is_outwritten(&self, snapshot: &Snapshot) -> bool {
+        snapshot.is_kept() && self.view.0.rescues.iter().any(|rescued| rescued.layer.is_some())
     }
 
     /// For closing a disk, and before a drain's write-back. It does nothing at a checkpoint.
@@ -121,6 +129,9 @@ impl Writer {
         self.view.description().check_change(change)?;
         if let Change::Revert { name } = change {
             let snapshot = self.view.description().snapshot(name).expect("the change was checked");
+            if self.is_outwritten(snapshot) {
+                return Error::refused("the disk has been written since its reset");
+            }
             if self.reverting_to.as_ref().map(View::position) != Some(snapshot.position) {
                 self.reverting_to =
                     Some(self.view.open_snapshot(self.view.files(io, Purpose::Logging), snapshot).await?);
@@ -176,6 +187,7 @@ impl Writer {
         let discards = matches!(change, Change::Revert { .. } | Change::Reset { .. });
         if discards {
             checkpoint.description.snapshots.clone_from(&self.view.description().snapshots);
+            checkpoint.description.snapshots.retain(|snapshot| !self.is_outwritten(snapshot));
             checkpoint.logged_bytes = self.view.0.checkpoint.logged_bytes;
         }
         self.write_checkpoint(io, checkpoint, sequence).await?;
@@ -304,6 +316,7 @@ impl Writer {
         };
         checkpoint.layers.splice(kept.., layer.map(Arc::new));
 
+        checkpoint.description.snapshots.retain(|snapshot| !self.is_outwritten(snapshot));
         for rescued in rescues {
             checkpoint.logged_bytes = checkpoint.logged_bytes.saturating_add(rescued.logged_bytes());
             let born = checkpoint.logged_bytes;

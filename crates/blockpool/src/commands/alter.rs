@@ -5,7 +5,8 @@ use super::discard::MayDiscard;
 use anyhow::{Context, Result, anyhow, bail};
 use blockpool_block::DiskRecord;
 use blockpool_disk::{Command, CommandError, Head, Outcome};
-use blockpool_store::{Change, Description};
+use blockpool_store::{Change, Description, Snapshot};
+use std::time::UNIX_EPOCH;
 
 /// The [`Head::content_since`] before a command's first try to discard that content.
 #[derive(Default)]
@@ -46,6 +47,13 @@ impl Operator {
     pub(super) async fn try_to_discard(&self, may: MayDiscard, disk: &DiskRecord, change: Change) -> Result<bool> {
         assert_eq!(may.disk(), disk.id);
         Ok(self.try_to_alter(disk, change, may.seen()).await?.is_some())
+    }
+
+    /// For the snapshot of what a boot keeps. It takes none if the disk's attachments have changed since that head.
+    pub(super) async fn try_to_keep(&self, disk: &DiskRecord, id: u64, head: &Head) -> Result<()> {
+        let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let change = Change::Snapshot { name: Snapshot::KEPT.into(), id, unix_seconds };
+        self.try_to_alter(disk, change, head.attachments_since).await.map(drop)
     }
 
     async fn try_to_alter(&self, disk: &DiskRecord, change: Change, seen: u32) -> Result<Option<Description>> {

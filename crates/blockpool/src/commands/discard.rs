@@ -20,9 +20,6 @@ use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use tokio::time::timeout;
 
-/// Begins the name of a snapshot that keeps a saved VM's content.
-pub(super) const KEPT_PREFIX: &str = "kept:";
-
 /// The operator's word that a command may discard more than it names. It never takes a disk that is in use.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Force {
@@ -211,7 +208,7 @@ impl<'a> Guard<'a> {
             "an overlay rests on disk {name}, and would be corrupted; commit or discard that, and boot the VM from the disk itself"
         );
         ensure!(
-            !head.marks.saved || self.force == Force::Yes,
+            self.force == Force::Yes || !head.marks.saved && operator.kept(name).await?.is_none(),
             "a saved VM may need disk {name} as it is; shut that VM down, or if its save is gone, add --force"
         );
         first.ensure_no_writer_since(disk, head)
@@ -285,7 +282,7 @@ async fn ensure_has_no_snapshots(
     let name = &disk.name;
     let unknown = || format!("can't tell whether disk {name} has snapshots; to delete it with any, add --force");
     let snapshots = description.await.with_context(unknown)?.snapshots;
-    let is_saved = snapshots.iter().any(|it| it.name.starts_with(KEPT_PREFIX));
+    let is_saved = snapshots.iter().any(|it| it.is_kept());
     ensure!(!is_saved, "a saved VM may need disk {name}; if that is gone, add --force");
     let users = Vec::from_iter(snapshots.iter().map(|it| &it.name).filter(|it| !is_own(it)));
     ensure!(
@@ -298,5 +295,5 @@ async fn ensure_has_no_snapshots(
 
 /// No name that a user can give begins like these.
 fn is_own(snapshot: &str) -> bool {
-    snapshot.starts_with(KEPT_PREFIX) || snapshot.starts_with(&own_snapshot_for(""))
+    snapshot.starts_with(Snapshot::KEPT) || snapshot.starts_with(&own_snapshot_for(""))
 }

@@ -32,7 +32,6 @@ impl Operator {
         let unneeded = witnesses.iter().filter(|(disk, witness)| is_last(&witness.head) && !needed.contains(disk));
         let unneeded = Vec::from_iter(unneeded.map(|(disk, _)| *disk));
         self.prune_former_names().await?;
-        self.notices.remove_resumptions(&unneeded).await?;
         Ok(self.etcd.remove_witnesses(&unneeded).await?)
     }
 

@@ -66,7 +66,11 @@ impl Operator {
                     .is_none_or(|parent| record.origin.iter().chain(&record.next_origin).any(|it| it.id == parent));
                 if is_selected { judge(head).await } else { Ok(Verdict::Never) }
             };
-            (disk.name.clone(), self.reset(disk, image.as_ref(), judge_if_selected).await)
+            let outcome = match self.reset(disk, image.as_ref(), judge_if_selected).await {
+                Ok(Reset::Now) if force == Force::Yes => Box::pin(self.drop_kept(disk)).await.map(|()| Reset::Now),
+                outcome => outcome,
+            };
+            (disk.name.clone(), outcome)
         };
         let bar = self.disk_bar("resetting", disks.len());
         let resets = stream::iter(Vec::from_iter(disks.iter().map(reset))).buffer_unordered(DISKS_AT_ONCE);
@@ -102,23 +106,15 @@ impl Operator {
         if self.auto_reset(name, is_due).await? { Ok(()) } else { self.retire_token(name, token).await }
     }
 
-    /// For a VM that boots. It resets a disk with auto-reset if a VM has used it, or another image waits for it.
-    /// Gives a head under which no reset is due.
-    pub async fn reset_before_start(&self, name: &str) -> Result<Head> {
+    /// For a VM that boots. It does nothing if the attachments or the marks are no longer those of `judged`.
+    pub(super) async fn reset_before_start(&self, name: &str, judged: &Head) -> Result<()> {
         let is_due = async |head: &Head, record: &DiskRecord| {
-            if record.next_origin.is_none() && !head.marks.used {
+            if head.attachments_since != judged.attachments_since {
                 return Ok(false);
             }
             self.ensure_not_running(&record.name, head).await.map(|()| true)
         };
-        loop {
-            self.auto_reset(name, is_due).await?;
-            let record = self.disk(name).await?;
-            let head = self.head(&record).await?;
-            if !(head.marks.used && has_auto_reset(&head, &record)) {
-                return Ok(head);
-            }
-        }
+        self.auto_reset(name, is_due).await.map(drop)
     }
 
     /// Whether the disk has auto-reset, and holds what a VM has written.
@@ -198,7 +194,7 @@ impl Operator {
     }
 }
 
-fn has_auto_reset(head: &Head, disk: &DiskRecord) -> bool {
+pub(super) fn has_auto_reset(head: &Head, disk: &DiskRecord) -> bool {
     head.switches.auto_reset && ensure_can_be_reset(disk, None).is_ok()
 }
 

@@ -47,7 +47,15 @@ impl Operator {
             size_bytes: snapshot.size_bytes,
             image: snapshot.origin.map(|image| image.volume.to_string()),
         };
-        Ok(self.look_up(&self.disk(disk).await?).await?.1.snapshots.into_iter().map(row).collect())
+        Ok(self
+            .look_up(&self.disk(disk).await?)
+            .await?
+            .1
+            .snapshots
+            .into_iter()
+            .filter(|it| !it.is_kept())
+            .map(row)
+            .collect())
     }
 
     /// Says whether there was one. If not, it still finishes what an interrupted run has left.
@@ -82,6 +90,7 @@ impl Operator {
             let head = self.head(disk).await?;
             let may = ask(&head).await.map_err(|refusal| tries.explain(refusal, disk, &head))?;
             if self.try_to_discard(may, disk, Change::Revert { name: snapshot.pinned_name() }).await? {
+                self.drop_kept(disk).await?;
                 return self.drain_changed(disk).await;
             }
             tries.note(&head);
@@ -128,7 +137,7 @@ impl Operator {
 
     /// Gives its pinned name.
     pub(super) async fn find_snapshot(&self, disk: &DiskRecord, name: &str) -> Result<Option<String>> {
-        Ok(self.look_up(disk).await?.1.snapshot(name).map(Snapshot::pinned_name))
+        Ok(self.look_up(disk).await?.1.snapshot(name).filter(|it| !it.is_kept()).map(Snapshot::pinned_name))
     }
 
     pub(super) async fn add_snapshot(&self, disk: &DiskRecord, name: &str, id: u64) -> Result<()> {
@@ -168,5 +177,5 @@ impl Operator {
 
 fn snapshot_named<'a>(description: &'a Description, disk: &str, name: &str) -> Result<&'a Snapshot> {
     let unknown = || format!("disk {disk} has no snapshot {name:?}; see `blockpool disk snapshots {disk}`");
-    description.snapshot(name).with_context(unknown)
+    description.snapshot(name).filter(|it| !it.is_kept()).with_context(unknown)
 }

@@ -1,9 +1,10 @@
 //! Tells a disk's head what its VM's manager knows: that the guest runs, is saved, or has never run.
 
-use super::{Operator, on_array};
-use anyhow::{Context, Result, bail, ensure};
+use super::in_use::{ANSWER_TO_DISCARD_WITHIN, InUse};
+use super::{Event, Operator};
+use anyhow::{Result, bail, ensure};
 use blockpool_block::{AttachmentChange, DiskId, Standing, Token};
-use blockpool_cluster::etcd::{Named, Resumption, Versions};
+use blockpool_cluster::etcd::{Named, Versions};
 use blockpool_disk::{Command, CommandError, Head, MarkChange, Tenure, VmMarks};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -22,12 +23,9 @@ pub struct Parting {
     pub marks: MarkChange,
     /// The manager doesn't know. A disk with auto-reset then counts as saved, since its VM's next boot resets it anyway.
     pub may_be_saved: bool,
-    /// The guest has run, although its token may still be only reserved.
+    /// The guest has run, so no earlier save is given back, even if the disk shows no write.
     #[serde(default)]
     pub ends_reservation: bool,
-    /// The guest was restored, and may have written to other disks than it had then.
-    #[serde(default)]
-    pub closes_resumption: bool,
     /// The disk may count as saved, but no saved memory needs the read-only disks whose versions etcd has.
     #[serde(default)]
     pub drops_versions: bool,
@@ -56,9 +54,6 @@ impl Operator {
         if parting.ends_reservation {
             self.end_reservation(disk, token).await?;
         }
-        if parting.closes_resumption {
-            self.close_resumption(disk, token).await?;
-        }
         let began = Instant::now();
         while parting.marks.saved == Some(true)
             && self.attachments_of(disk).await?.standing(token) == Standing::Incoming
@@ -71,7 +66,8 @@ impl Operator {
         }
         self.change_by_head(disk, |head| {
             let saved = parting.marks.saved.or((parting.may_be_saved && head.switches.auto_reset).then_some(true));
-            let is_last = head.attachments.last_writer == Some(token);
+            // A reserved token becomes the last writer in this very rename, if it has written.
+            let is_last = [head.attachments.last_writer, head.reserved()].contains(&Some(token));
             let change = match parting.last_writer {
                 Some(memory) => AttachmentChange::Save { token, memory },
                 None => AttachmentChange::Retire(token),
@@ -81,41 +77,20 @@ impl Operator {
         .await
     }
 
-    /// The guest of this token may have written to other disks, so its save is used up whatever this one shows.
-    pub(crate) async fn close_resumption(&self, disk: &str, token: Token) -> Result<()> {
-        let Some(Named::Disk(record)) = self.find_name(disk).await?.map(|name| name.named) else { return Ok(()) };
-        // A bare mount point hides the array's note. So etcd's, which is read first, gets a count that no disk has.
-        // A full etcd can only delete it.
-        if let Some(noted) = self.etcd.resumption(record.id).await?.filter(|it| it.token == token)
-            && self.etcd.note_resumption(record.id, &Resumption { logged_bytes: u64::MAX, ..noted }).await.is_err()
-        {
-            self.etcd.forget_resumption(record.id).await?;
+    /// The guest of a restore is about to run. Its save is used up at once only if its disks wouldn't show a write.
+    pub(crate) async fn confirm_restore(&self, disk: &str, token: Token, writes_elsewhere: bool) -> Result<()> {
+        let mut head = self.head_of(disk).await?;
+        if writes_elsewhere || head.reserved().is_none() {
+            head = self.follow(disk, Event::GuestHasRun(token)).await?.head;
         }
-        let notices = on_array(self.notices.resumptions(record.id)).await?;
-        if notices.iter().any(|notice| notice.starts_with(&format!("{}.", token.0))) {
-            on_array(self.notices.remove_resumptions(&[record.id])).await?;
-        }
+        let is_current = head.attachments.standing(token) == Standing::Current;
+        ensure!(is_current, "disk {disk} has been taken from this VM during its restore");
         Ok(())
     }
 
-    /// The guest of a restore is about to run, so its saved memory can't be resumed again.
-    pub(crate) async fn resume_reserved(&self, disk: &str, token: Token) -> Result<()> {
-        self.change_by_head(disk, |Head { attachments, .. }| {
-            let (attachment, after) = (attachments.current.filter(|it| it.token == token).zip(attachments.last_writer))
-                .with_context(|| format!("disk {disk} has been taken from this VM during its restore"))?;
-            let marks = MarkChange { used: Some(true), saved: Some(false), ..MarkChange::NONE };
-            Ok((AttachmentChange::Resume { attachment, after }, marks))
-        })
-        .await
-    }
-
-    /// The same for a guest that has run already. It does nothing unless the token is reserved.
+    /// Uses up any save that the token's VM came from, or that its start has reset. It does nothing unless that is current.
     pub(crate) async fn end_reservation(&self, disk: &str, token: Token) -> Result<()> {
-        let attachments = self.attachments_of(disk).await?;
-        if attachments.standing(token) == Standing::Current && attachments.last_writer != Some(token) {
-            self.resume_reserved(disk, token).await?;
-        }
-        Ok(())
+        self.follow(disk, Event::GuestHasRun(token)).await.map(drop)
     }
 
     /// Gives the current token if that is `DISK@NAME` on this host, and notes that a VM uses it.
@@ -200,8 +175,11 @@ impl Operator {
         let present = self.versions_of(&[name].into()).await?;
         for (own, _) in readers.into_iter().filter(|(_, version)| present.get(name) == Some(version)) {
             let head = self.contacts.witnessed_head(own).await?;
+            let Some(head) = head.filter(|head| head.marks.saved && head.tenure != Tenure::Deleted) else { continue };
+            // A VM that has been restored, and runs, is a reader like any other.
             ensure!(
-                !head.is_some_and(|head| head.marks.saved && head.tenure != Tenure::Deleted),
+                head.reserved().is_some()
+                    && matches!(self.in_use(name, &head, ANSWER_TO_DISCARD_WITHIN).await?, InUse::Yes(_)),
                 "a saved VM reads {name}, and may need it as it is; shut that VM down, or if its save is gone, add \
                  --force"
             );
@@ -220,7 +198,8 @@ impl Operator {
                 }
                 Some(Named::Disk(record)) => {
                     let head = self.head(&record).await?;
-                    [record.id.0, head.content_since.into(), head.attachments.last_writer.map_or(0, |token| token.0)]
+                    let writer = head.reserved().or(head.attachments.last_writer);
+                    [record.id.0, head.content_since.into(), writer.map_or(0, |token| token.0)]
                 }
                 Some(Named::Image(image)) => [image.id.0, 0, 0],
                 _ => [0; 3],

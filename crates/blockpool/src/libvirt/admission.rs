@@ -7,7 +7,7 @@ use crate::commands::{AttachMode, Operator};
 use crate::manager::site::Site;
 use anyhow::{Result, bail, ensure};
 use blockpool_block::{Attachments, Token};
-use blockpool_cluster::etcd::{Resumption, Versions};
+use blockpool_cluster::etcd::Versions;
 use blockpool_disk::Head;
 
 pub const BOOT: &str = "boot the VM afresh, with `virsh start --force-boot` if it has a managed save";
@@ -46,7 +46,7 @@ pub fn for_revert(snapshot: &Stamp, shared: &Versions) -> Result<()> {
     Ok(())
 }
 
-/// Also gives the earlier restore of this memory that must first be undone, if its VM has gone without a write.
+/// The memory may also fit the content that a failed boot has kept.
 pub async fn for_restore(
     site: &Site,
     operator: &Operator,
@@ -55,19 +55,20 @@ pub async fn for_restore(
     head: &Head,
     saved: &Stamp,
     managed_save: Option<Token>,
-) -> Result<(AttachMode, Option<Resumption>)> {
+) -> Result<AttachMode> {
     let judge = |attachments| judge_memory(site, operator, domain, disk, attachments, saved, managed_save);
     let verdict = judge(head.attachments).await;
     if verdict.is_err()
-        && !site.misses_writes_of(domain)
-        && let Some(earlier) = operator.open_resumption(disk, head).await?
-        && let Ok(mode) = judge(Attachments { last_writer: Some(earlier.memory), ..Attachments::default() }).await
-        && operator.ensure_can_start(disk).await.is_ok()
-        && operator.is_unwritten_since(disk, earlier).await?
+        && let Some(kept) = operator.kept(disk).await?
+        && let Ok(mode) = judge(Attachments { last_writer: Some(kept), ..Attachments::default() }).await
     {
-        return Ok((mode, Some(earlier)));
+        return Ok(mode);
     }
-    verdict.map(|mode| (mode, None))
+    verdict
+}
+
+pub fn has_been_in_use(disks: &str) -> String {
+    format!("disk {disks} has been in use since this memory was saved, and resuming could corrupt it; {BOOT}")
 }
 
 async fn judge_memory(
@@ -88,22 +89,25 @@ async fn judge_memory(
     let mut names =
         Vec::from_iter(versions.iter().flat_map(|version| files.map(|file| Token(memory_token.0 ^ version ^ file))));
     names.push(site.ledger.stand_in(&domain.uuid, disk, memory_token)?);
-    // A current token that is not the last writer is that of a restore whose guest has not run.
+    // A current token that is not the last writer is that of a restore whose guest is not known to have written.
     if let Some(after) = last_writer.filter(|last| names.contains(last))
         && current.is_none_or(|current| current.token != after)
     {
         return Ok(AttachMode::Reserve { after });
     }
+    let last_writer = current.map(|current| current.token).or(last_writer);
     let state = if current.is_some() { "is still attached" } else { "was detached without this save" };
     let confirm = |last_token: Token, version: u64| {
         let saved_token = Token(memory_token.0 ^ version);
         format!("run `blockpool libvirt confirm-save {disk} {last_token} {saved_token}`, and otherwise {BOOT}")
     };
-    if let Some(last) = last_writer.filter(|last| versions.contains(&(last.0 ^ token.0))) {
+    // A restored VM that has written nothing has left its disk's last writer as it was.
+    let version_of = |last: Token| if saved.resumed.get(disk) == Some(&last) { 0 } else { last.0 ^ token.0 };
+    if let Some(last) = last_writer.filter(|last| versions.contains(&version_of(*last))) {
         bail!(
             "disk {disk} {state}, so its VM may have run on since this memory was saved; if it is certain that it has \
              not, {}",
-            confirm(last, last.0 ^ token.0)
+            confirm(last, version_of(last))
         );
     }
     let is_guess = |last: Token| [token, memory_token].iter().any(|it| it.0 ^ last.0 <= GUESSED_VERSION);
@@ -119,7 +123,7 @@ async fn judge_memory(
             confirm(last, present)
         );
     }
-    bail!("disk {disk}{others} has been in use since this memory was saved, and resuming could corrupt it; {BOOT}")
+    bail!(has_been_in_use(&format!("{disk}{others}")))
 }
 
 pub async fn for_migration(

@@ -1,19 +1,18 @@
 //! A VM is about to run on this host: it starts, is restored, or migrates here.
 
-use super::domain::{Domain, Layer, Uuid};
+use super::domain::{Domain, Layer};
 use super::files::Files;
 use super::notes::{Restored, Stage, Unstarted};
 use super::stamp::{Announcement, Way};
 use super::wanted::Wanted;
 use super::{admission, announcing, departure, save_file, watch};
-use crate::commands::{AttachMode, AttachOptions, Operator, Parting, Planned};
+use crate::commands::{AttachMode, AttachOptions, Event, Operator, Parting, Planned};
 use crate::manager::background::log;
 use crate::manager::ending::{end, resume_retries, settle};
 use crate::manager::ledger::{Held, Step};
 use crate::manager::site::Site;
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::Token;
-use blockpool_cluster::etcd::Resumption;
 use blockpool_disk::{CommandError, Head, MarkChange};
 use futures::future::{join_all, try_join_all};
 use std::cell::RefCell;
@@ -22,36 +21,19 @@ use tokio::time::timeout;
 
 /// libvirt must get an answer, as it does from an attach.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
-/// A restore goes ahead without its note, which it needs only if it is cut short.
-const NOTE_WITHIN: Duration = Duration::from_secs(20);
 
 /// How a disk is to be attached.
 struct Verdict {
     mode: AttachMode,
     head: Head,
-    /// An earlier restore of the same memory.
-    interrupted: Option<Resumption>,
 }
 
-/// For what reads this machine's mount, which may hang.
 async fn in_time<T>(disk: &str, work: impl Future<Output = Result<T>>) -> Result<T> {
     timeout(GIVE_UP_AFTER, work).await.with_context(|| format!("disk {disk} doesn't answer; see `blockpool status`"))?
 }
 
-pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Files) -> Result<()> {
-    arrive(site, domain, wanted, files, true).await
-}
-
-/// The last call before QEMU's start.
-pub async fn start(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Files) -> Result<()> {
-    if site.ledger.unstarted(&domain.uuid)?.stage == Stage::Deferred {
-        arrive(site, domain, wanted, files, false).await?;
-    }
-    Ok(())
-}
-
 /// Attaches all of the VM's disks, or none.
-async fn arrive(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Files, may_defer: bool) -> Result<()> {
+pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Files) -> Result<()> {
     let (vm, announcement) = (&domain.uuid, announcing::take(site, domain, files)?);
     let saved = announcement.filter(|it| it.way == Way::Restore).map(|it| &it.from);
     departure::end_earlier_run(site, vm, saved).await?;
@@ -76,19 +58,27 @@ async fn arrive(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Files, 
     // Every disk is judged before the first is changed, so that a refusal changes nothing.
     let judge = async |wanted: &Wanted| {
         let (disk, head) = (&wanted.disk, operator.head_of(&wanted.disk).await?);
-        let (mode, interrupted) = match announcement {
-            None => (admission::for_boot(domain, wanted, &head)?, None),
+        let mode = match announcement {
+            None => admission::for_boot(domain, wanted, &head)?,
             Some(Announcement { way: Way::Restore, from }) => {
                 in_time(disk, admission::for_restore(site, &operator, domain, disk, &head, from, managed_save)).await?
             }
             Some(Announcement { way: Way::Migration, from }) => {
                 let mode = admission::for_migration(site, &operator, vm, wanted, &head, from).await?;
-                return Ok(Verdict { mode, head, interrupted: None });
+                return Ok(Verdict { mode, head });
             }
         };
-        operator.ensure_can_start(disk).await.map(|()| Verdict { mode, head, interrupted })
+        operator.ensure_can_start(disk).await.map(|()| Verdict { mode, head })
     };
     let verdicts = try_join_all(wanted.iter().map(judge)).await?;
+
+    if saved.is_some() {
+        let last_writer = |(wanted, verdict): (&Wanted, &Verdict)| match verdict.mode {
+            AttachMode::Reserve { after } => Some((wanted.disk.clone(), after)),
+            _ => None,
+        };
+        site.ledger.note_resumed(vm, &wanted.iter().zip(&verdicts).filter_map(last_writer).collect())?;
+    }
 
     // A revert ends the VM, and starts it from the snapshot's XML, which has the stamp of that time, if any.
     let has_live_xml = domain.stamp.serial.map(|serial| files.is_defined_with(serial)).transpose()? == Some(false);
@@ -101,20 +91,12 @@ async fn arrive(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Files, 
         unplugged.retain(|disk, _| wanted.iter().all(|it| it.disk != *disk));
         site.ledger.note_unplugged(vm, &unplugged)?;
     }
-    let is_revert = |head: &Head| {
-        let has_just_ended = head.attachments.last_writer == Some(vm.ended_for_snapshot());
-        match domain.stamp.serial {
-            Some(_) => has_live_xml && (is_snapshots || has_just_ended),
-            None => is_snapshots && has_just_ended,
-        }
+    let may_be_revert = if domain.stamp.serial.is_some() { has_live_xml } else { is_snapshots };
+    let is_revert = async |disk: &str, head: &Head| {
+        let ended = Some(vm.ended_for_snapshot());
+        let is_certain = is_snapshots && domain.stamp.serial.is_some() || head.attachments.last_writer == ended;
+        anyhow::Ok(may_be_revert && (is_certain || in_time(disk, operator.kept(disk)).await? == ended))
     };
-    let discards_kept = |(wanted, Verdict { head, .. }): (&Wanted, &Verdict)| {
-        let is_needed = head.marks.saved || head.marks.overlaid && wanted.layer != Layer::Backing;
-        is_needed && head.switches.auto_reset && !is_revert(head)
-    };
-    if may_defer && announcement.is_none() && wanted.iter().zip(&verdicts).any(discards_kept) {
-        return site.ledger.note_unstarted(vm, &Unstarted { stage: Stage::Deferred, ..Unstarted::default() });
-    }
 
     let stage = match saved {
         Some(_) => Stage::Restoring,
@@ -126,29 +108,26 @@ async fn arrive(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Files, 
         unstarted.borrow_mut().partings.insert(token, parting);
         site.ledger.note_unstarted(vm, &unstarted.borrow())
     };
-    let newcomer = Newcomer { site, operator: &operator, vm, note_undo: &note_undo };
-    let attach = async |(wanted, Verdict { mode, mut head, interrupted }): (&Wanted, Verdict)| match announcement {
-        None if is_revert(&head) => {
-            let token = Token(rand::random());
-            if wanted.layer != Layer::Backing && operator.is_unfit_for_boot(&wanted.disk, &head).await? {
-                unstarted.borrow_mut().spared.push(token);
+    let note_kept = |disk: &str| {
+        unstarted.borrow_mut().kept.insert(disk.into());
+        site.ledger.note_unstarted(vm, &unstarted.borrow())
+    };
+    let newcomer = Newcomer { site, operator: &operator, domain, note_undo: &note_undo, note_kept: &note_kept };
+    let attach = async |(wanted, Verdict { mode, head }): (&Wanted, Verdict)| {
+        // A later hook may have added the disk.
+        let announced = announcement.and_then(|_| domain.stamp.token(&wanted.disk));
+        let (disk, token) = (&wanted.disk, announced.unwrap_or_else(|| Token(rand::random())));
+        match (announcement.map(|it| it.way), &mode) {
+            (None, _) if is_revert(disk, &head).await? => {
+                let head = newcomer.make_ready(disk, Event::Return).await?;
+                if wanted.layer != Layer::Backing && operator.is_unfit_for_boot(disk, &head).await? {
+                    unstarted.borrow_mut().spared.push(token);
+                }
+                newcomer.attach(wanted, token, mode, &head).await
             }
-            newcomer.attach(wanted, token, mode, &head).await
-        }
-        None => newcomer.attach_afresh(wanted).await,
-        Some(_) => {
-            if let Some(interrupted) = interrupted {
-                in_time(&wanted.disk, operator.undo_resumption(&wanted.disk, interrupted)).await?;
-                head = operator.head_of(&wanted.disk).await?;
-                ensure!(
-                    head.attachments.last_writer == Some(interrupted.memory),
-                    "disk {} has just changed",
-                    wanted.disk
-                );
-            }
-            // A later hook may have added the disk.
-            let token = domain.stamp.token(&wanted.disk).unwrap_or_else(|| Token(rand::random()));
-            newcomer.attach_announced(wanted, token, mode, head).await
+            (None, _) => newcomer.attach_afresh(wanted).await,
+            (Some(Way::Restore), AttachMode::Reserve { after }) => newcomer.reserve(wanted, token, *after).await,
+            (Some(_), _) => newcomer.attach_for_migration(wanted, token, mode, head).await,
         }
     };
     let attached: Result<()> = join_all(wanted.iter().zip(verdicts).map(attach)).await.into_iter().collect();
@@ -168,10 +147,8 @@ pub async fn started(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
     let unstarted = site.ledger.unstarted(vm)?;
     if unstarted.stage == Stage::Restoring {
         let operator = site.operator().await?;
-        let resume = async |Held { disk, token }| {
-            _ = timeout(NOTE_WITHIN, operator.note_resumption(&disk, token)).await;
-            operator.resume_reserved(&disk, token).await
-        };
+        let writes_elsewhere = site.misses_writes_of(domain);
+        let resume = async |Held { disk, token }| operator.confirm_restore(&disk, token, writes_elsewhere).await;
         join_all(site.ledger.held(vm)?.into_iter().map(resume)).await.into_iter().collect::<Result<()>>()?;
         return site.ledger.note_unstarted(vm, &Unstarted { stage: Stage::Resumed, ..unstarted });
     }
@@ -199,6 +176,9 @@ pub async fn started(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
              repeat it"
         );
     }
+    for Held { disk, token } in site.ledger.held(vm)?.into_iter().filter(|it| unstarted.kept.contains(&it.disk)) {
+        in_time(&disk, site.operator().await?.end_reservation(&disk, token)).await?;
+    }
     site.ledger.drop_unstarted(vm)
 }
 
@@ -206,38 +186,57 @@ pub async fn started(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
 pub struct Newcomer<'a> {
     pub site: &'a Site,
     pub operator: &'a Operator,
-    pub vm: &'a Uuid,
+    pub domain: &'a Domain,
     /// Is told how to end each token if the guest never gets the disk.
     pub note_undo: &'a dyn Fn(Token, Parting) -> Result<()>,
+    /// Is told of each disk whose earlier content is kept until the guest has run.
+    pub note_kept: &'a dyn Fn(&str) -> Result<()>,
 }
 
 impl Newcomer<'_> {
+    pub async fn make_ready(&self, disk: &str, event: Event) -> Result<Head> {
+        let ready = in_time(disk, self.operator.follow(disk, event)).await;
+        let ready = ready.with_context(|| format!("can't start on disk {disk}"))?;
+        if ready.kept.is_some() {
+            (self.note_kept)(disk)?;
+        }
+        Ok(ready.head)
+    }
+
     /// For a guest that knows nothing of the disk's content, which is therefore reset if that is due.
     pub async fn attach_afresh(&self, wanted: &Wanted) -> Result<()> {
         let (disk, began) = (&wanted.disk, Instant::now());
         loop {
-            let head = if wanted.layer == Layer::Backing {
-                self.operator.head_of(disk).await?
-            } else {
-                let reset = timeout(GIVE_UP_AFTER, self.operator.reset_before_start(disk)).await;
-                reset
-                    .unwrap_or_else(|elapsed| Err(elapsed.into()))
-                    .with_context(|| format!("can't start on disk {disk}"))?
-            };
+            let head =
+                self.make_ready(disk, if wanted.layer == Layer::Backing { Event::Return } else { Event::Boot }).await?;
             let token = Token(rand::random());
             match self.attach(wanted, token, AttachMode::Start, &head).await {
                 Err(error)
                     if matches!(error.downcast_ref(), Some(CommandError::Overtaken))
                         && began.elapsed() < GIVE_UP_AFTER =>
                 {
-                    end(self.site, self.vm, vec![Held { disk: disk.clone(), token }], Step::Detach).await?
+                    end(self.site, &self.domain.uuid, vec![Held { disk: disk.clone(), token }], Step::Detach).await?
                 }
                 outcome => return outcome,
             }
         }
     }
 
-    async fn attach_announced(&self, wanted: &Wanted, token: Token, mode: AttachMode, mut head: Head) -> Result<()> {
+    async fn reserve(&self, wanted: &Wanted, token: Token, memory: Token) -> Result<()> {
+        let head = self.make_ready(&wanted.disk, Event::Restore(memory)).await?;
+        ensure!(head.attachments.last_writer == Some(memory), admission::has_been_in_use(&wanted.disk));
+        // That mark has takeovers look for the guest's writes (A2).
+        let marks = MarkChange { saved: Some(true), ..MarkChange::NONE };
+        self.attach_with(wanted, token, AttachMode::Reserve { after: memory }, marks, &head).await
+    }
+
+    async fn attach_for_migration(
+        &self,
+        wanted: &Wanted,
+        token: Token,
+        mode: AttachMode,
+        mut head: Head,
+    ) -> Result<()> {
         // libvirt migrates a VM to one place at a time, so that destination has failed and couldn't detach.
         if let (AttachMode::Incoming { .. }, Some(leftover)) = (&mode, head.attachments.incoming) {
             let (disk, source) = (&wanted.disk, head.attachments.current);
@@ -252,7 +251,7 @@ impl Newcomer<'_> {
             let first = Token(rand::random());
             self.attach(wanted, first, AttachMode::Start, &head).await?;
             let step = Step::Part(Parting { last_writer: Some(after), ..Parting::default() });
-            end(self.site, self.vm, vec![Held { disk: wanted.disk.clone(), token: first }], step).await?;
+            end(self.site, &self.domain.uuid, vec![Held { disk: wanted.disk.clone(), token: first }], step).await?;
             head = self.operator.head_of(&wanted.disk).await?;
         }
         self.attach(wanted, token, mode, &head).await
@@ -260,17 +259,33 @@ impl Newcomer<'_> {
 
     /// Fails if the attachments are no longer those of `head`.
     pub async fn attach(&self, wanted: &Wanted, token: Token, mode: AttachMode, head: &Head) -> Result<()> {
-        let is_overlaid = wanted.layer == Layer::Backing;
-        (self.note_undo)(token, Parting::back_to(head, is_overlaid))?;
-        self.site.ledger.hold(self.vm, &Held { disk: wanted.disk.clone(), token })?;
         let marks = match mode {
             AttachMode::Reserve { .. } => MarkChange::NONE,
-            _ => MarkChange { used: Some(true), saved: Some(false), overlaid: Some(is_overlaid), ..MarkChange::NONE },
+            _ => MarkChange {
+                used: Some(true),
+                saved: Some(false),
+                overlaid: Some(wanted.layer == Layer::Backing),
+                ..MarkChange::NONE
+            },
         };
+        self.attach_with(wanted, token, mode, marks, head).await
+    }
+
+    async fn attach_with(
+        &self,
+        wanted: &Wanted,
+        token: Token,
+        mode: AttachMode,
+        marks: MarkChange,
+        head: &Head,
+    ) -> Result<()> {
+        (self.note_undo)(token, Parting::back_to(head, wanted.layer == Layer::Backing))?;
+        self.site.ledger.hold(&self.domain.uuid, &Held { disk: wanted.disk.clone(), token })?;
+        let restarts_at_poweroff = Some(self.domain.restarts_on_poweroff && wanted.layer.is_written());
         let options = AttachOptions {
             name: Some(wanted.name.clone()),
             mode,
-            marks,
+            marks: MarkChange { restarts_at_poweroff, ..marks },
             planned: Some(Planned { token, seen: head.attachments_since }),
             ..self.site.attach_options()
         };

@@ -7,18 +7,22 @@ use super::notes::{Restored, Stage};
 use super::save_file::{identity_of, stamp_for_unstamped};
 use super::stamp::{SaveNames, Stamp};
 use super::wanted::Wanted;
-use crate::commands::Parting;
+use crate::commands::{Event, Parting};
 use crate::manager::ending::end_each;
 use crate::manager::ledger::{Held, Step};
 use crate::manager::site::Site;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use blockpool_block::Token;
 use blockpool_disk::MarkChange;
+use futures::future::try_join_all;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::timeout;
 
 /// A save must end while etcd is down.
 const ASK_ETCD_FOR: Duration = Duration::from_secs(5);
+/// libvirt waits for this. What is left undone then is done by the restore or the boot that needs it.
+const GIVE_BACK_WITHIN: Duration = Duration::from_secs(30);
 
 pub async fn release(site: &Site, domain: &Domain, files: &Files, reason: &str) -> Result<()> {
     if reason == "saved" {
@@ -52,24 +56,35 @@ pub async fn release(site: &Site, domain: &Domain, files: &Files, reason: &str) 
     let has_never_run = |stage| match stage {
         Stage::Restoring => !is_orderly,
         Stage::Copying => !is_orderly && domain.announcement.is_some(),
-        Stage::Running | Stage::Deferred => false,
+        Stage::Running => false,
         Stage::Booting => reason == "failed",
         // The watcher removes the announcement as soon as the restore has ended.
         Stage::Resumed => reason == "failed" && domain.announcement.is_some(),
     };
-    let closes_resumption = site.has_outgrown_restore(domain).unwrap_or(true);
     let was_saving = new_save.is_some() || site.ledger.was_saving(&domain.uuid);
+    // After a crash the save that the VM came from stays valid if its disks show no write.
+    let has_crashed = matches!(reason, "unknown" | "crashed" | "daemon");
+    let ends_reservation = !has_crashed || was_saving || site.has_outgrown_restore(domain).unwrap_or(true);
     let drops_versions = keeps_memory && site.shared_by(domain).is_empty() || reason == "-" && !was_saving;
     let step = |held: &Held| match step_for(site, domain, held, reason, name_of_save(held)) {
         Step::Part(mut parting) => {
             if parting.may_be_saved && was_saving {
                 parting.marks.saved = Some(true);
             }
-            Step::Part(Parting { closes_resumption, drops_versions, ..parting })
+            Step::Part(Parting { ends_reservation, drops_versions, ..parting })
         }
         step => step,
     };
-    end_run(site, &domain.uuid, has_never_run, step).await
+    let kept = site.ledger.unstarted(&domain.uuid)?.kept;
+    end_run(site, &domain.uuid, has_never_run, reason == "failed", step).await?;
+    give_back(site, &kept).await
+}
+
+/// Brings back what a failed boot has kept, so that tools which read these disks find it too.
+pub async fn give_back(site: &Site, disks: &BTreeSet<String>) -> Result<()> {
+    let one = async |disk: &String| site.operator().await?.follow(disk, Event::BootHasFailed).await;
+    let all = timeout(GIVE_BACK_WITHIN, try_join_all(disks.iter().map(one))).await;
+    all.context("the disks don't answer; what the failed start has reset comes back when a VM needs it")?.map(drop)
 }
 
 /// The VM may have got a disk too shortly before its save for the watcher to see that.
@@ -109,13 +124,13 @@ async fn version_of_shared(site: &Site, domain: &Domain) -> u64 {
 
 /// A run has left tokens if the hook was not told of its end. That may have been the save which is now to be restored.
 pub async fn end_earlier_run(site: &Site, vm: &Uuid, saved: Option<&Stamp>) -> Result<()> {
-    let closes_resumption = matches!(site.ledger.restored(vm)?, Some(Restored::MayHaveWrittenElsewhere));
-    let step = |held: &Held| Parting {
-        last_writer: saved.and_then(|it| unconfirmed(it, held)),
-        closes_resumption,
-        ..Parting::default()
+    let has_outgrown = matches!(site.ledger.restored(vm)?, Some(Restored::MayHaveWrittenElsewhere));
+    let step = |held: &Held| {
+        let last_writer = saved.and_then(|it| unconfirmed(it, held));
+        let ends_reservation = has_outgrown || last_writer.is_some();
+        Step::Part(Parting { last_writer, ends_reservation, ..Parting::default() })
     };
-    end_run(site, vm, |stage| matches!(stage, Stage::Restoring | Stage::Copying), |held| Step::Part(step(held))).await
+    end_run(site, vm, |stage| matches!(stage, Stage::Restoring | Stage::Copying), false, step).await
 }
 
 /// No memory with a serial number is resumed after the bare token, unless the operator confirms the save.
@@ -123,21 +138,24 @@ fn unconfirmed(stamp: &Stamp, Held { disk, token }: &Held) -> Option<Token> {
     stamp.token(disk).filter(|stamped| stamped == token && stamp.serial.is_some())
 }
 
+/// `has_failed` is libvirt's word that the start did. Without it, a restore whose disks show a write stays used up.
 async fn end_run(
     site: &Site,
     vm: &Uuid,
     has_never_run: impl Fn(Stage) -> bool,
+    has_failed: bool,
     step: impl Fn(&Held) -> Step,
 ) -> Result<()> {
     site.ledger.forget_run(vm)?;
     let unstarted = site.ledger.unstarted(vm)?;
-    let undo = |held: &Held| unstarted.partings.get(&held.token).filter(|_| has_never_run(unstarted.stage)).copied();
-    let may_be_reserved = matches!(unstarted.stage, Stage::Restoring | Stage::Copying | Stage::Running);
+    let undo = |held: &Held| {
+        let undo = *unstarted.partings.get(&held.token).filter(|_| has_never_run(unstarted.stage))?;
+        Some(if unstarted.stage == Stage::Restoring && !has_failed { Parting::default() } else { undo })
+    };
     let step = |held: &Held| match step(held) {
-        step if !may_be_reserved => step,
-        Step::Part(parting) => Step::Part(Parting { ends_reservation: true, ..parting }),
-        // The next boot makes any reset that is due.
-        Step::Retire | Step::RetireUncovered => Step::Part(Parting { ends_reservation: true, ..Parting::default() }),
+        Step::Part(parting) if matches!(unstarted.stage, Stage::Copying | Stage::Running) => {
+            Step::Part(Parting { ends_reservation: true, ..parting })
+        }
         step => step,
     };
     let steps =

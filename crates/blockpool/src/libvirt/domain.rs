@@ -20,8 +20,7 @@ pub struct Domain {
     pub uuid: Uuid,
     pub name: String,
     pub sources: Vec<Source>,
-    /// The names of all its disks in the VM.
-    pub targets: Vec<String>,
+    /// The names that its writable disks have in the VM.
     pub writable_targets: Vec<String>,
     /// By a local file, the export that it rests on, directly or through other files.
     pub overlays: BTreeMap<String, String>,
@@ -84,7 +83,6 @@ impl Domain {
         let insertions = nodes.clone().filter(|node| node.has_tag_name("source")).filter_map(insertion).collect();
         let disks = nodes.clone().filter(|node| node.has_tag_name("disk"));
         let target = |disk| attribute_of(disk, "target", "dev");
-        let targets = disks.clone().filter_map(target).collect();
         let writable_targets = disks.filter(|disk| child(*disk, "readonly").is_none()).filter_map(target).collect();
         let stores = nodes.filter(|node| node.has_tag_name("backingStore"));
         let file_on = |store: Node| attribute_of(store.parent_element()?, "source", "file");
@@ -114,7 +112,6 @@ impl Domain {
             uuid,
             name,
             sources,
-            targets,
             writable_targets,
             overlays,
             whole_files,

@@ -15,7 +15,6 @@ enum Call<'a> {
     Migrate,
     Restore,
     Prepare,
-    Start,
     Started,
     Stopped,
     Release { reason: &'a str },
@@ -29,7 +28,6 @@ pub async fn hook(config: &Path, files: &Files, operation: &str, reason: &str) -
         "migrate" => Call::Migrate,
         "restore" => Call::Restore,
         "prepare" => Call::Prepare,
-        "start" => Call::Start,
         "started" => Call::Started,
         "stopped" => Call::Stopped,
         "release" => Call::Release { reason },
@@ -95,7 +93,6 @@ async fn answer(config: &Path, files: &Files, call: Call<'_>, xml: &str) -> Resu
             return Ok(Some(xml));
         }
         Call::Prepare => arrival::prepare(&site, &domain, &wanted?, files).await?,
-        Call::Start => arrival::start(&site, &domain, &wanted?, files).await?,
         Call::Started => arrival::started(&site, &domain, &wanted?, files).await?,
         // libvirt may not give the reason afterwards, and has removed its status by then.
         Call::Stopped if files.is_saving()? => site.ledger.note_saving(&domain.uuid)?,

@@ -113,6 +113,9 @@ pub enum Command {
         #[arg(long, default_value = "/")]
         root: PathBuf,
     },
+    /// Give the running VMs watchers of this version, since an upgrade has locked theirs out
+    #[command(hide = true)]
+    WatchOlder,
     /// Repeat the handovers and detaches that have failed, until they succeed
     #[command(hide = true)]
     Retry,
@@ -128,7 +131,7 @@ impl Command {
             }
             Command::ConfirmSave { disk, token, memory } => {
                 let marks = MarkChange { saved: Some(true), ..MarkChange::NONE };
-                let saved = Parting { last_writer: Some(memory), marks, ..Parting::default() };
+                let saved = Parting { last_writer: Some(memory), marks, ends_reservation: true, ..Parting::default() };
                 Site::load(config, Manager::Libvirt)?.operator().await?.part(&disk, token, saved).await?
             }
             Command::Plug { vm, disk, persistent } => plug::plug(config, &vm, &disk, persistent).await?,
@@ -139,6 +142,7 @@ impl Command {
             Command::AwaitVm { disk, name, token, root } => {
                 logged(newcomers::await_vm(&Site::load(config, Manager::Libvirt)?, &root, &disk, &name, token).await)?
             }
+            Command::WatchOlder => watch::replace_all(&Site::load(config, Manager::Libvirt)?)?,
             Command::Retry => logged(ending::retry(config, Manager::Libvirt).await)?,
         }
         Ok(None)

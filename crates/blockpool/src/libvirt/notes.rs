@@ -13,6 +13,7 @@
 //! | `shared/UUID` | The versions that the VM's read-only disks had when it came here, or got them |
 //! | `unplugged/UUID` | The last tokens of the disks that had left the VM before it was migrated or restored here |
 //! | `restored/UUID` | The disks that the VM was restored on, or that it has had others since |
+//! | `resumed/UUID` | The last writers that it was restored on |
 //! | `saving/UUID` | That libvirt was saving the VM when its QEMU ended |
 //! | `overlays/UUID` | The local files that have been seen to rest on the VM's exports |
 //! | `uncopied/UUID` | The serial number of a stamp that no copy of the memory had when libvirt ceased to tell events |
@@ -38,18 +39,20 @@ pub struct Unstarted {
     /// The tokens of the disks that a boot would have reset, if this looks like a revert to a snapshot.
     #[serde(default)]
     pub spared: Vec<Token>,
+    /// The disks whose saved or overlaid content this boot keeps until its guest runs.
+    #[serde(default)]
+    pub kept: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
     /// The guest may run before `started` is called.
     #[default]
+    #[serde(alias = "Deferred")]
     Booting,
-    /// A boot would discard what a save or an overlay needs, so it gets its disks only at `start`, after libvirt's own checks.
-    Deferred,
     /// The guest can't run before `started` has succeeded.
     Restoring,
-    /// That has succeeded, but a later hook may still fail the restore.
+    /// That has succeeded. Its tokens may still be reserved, and a later hook may still fail the restore.
     Resumed,
     /// A migration copies the VM's storage. Its tokens are only reserved, so that it can be repeated after any failure.
     Copying,
@@ -57,7 +60,7 @@ pub enum Stage {
     Running,
 }
 
-/// A used save is given back if the disks that it was restored on show no write. That proves nothing once the VM has others.
+/// A save stays valid while the disks that it was restored on show no write. That proves nothing once the VM has others.
 #[derive(Serialize, Deserialize)]
 pub enum Restored {
     On(BTreeSet<String>),
@@ -173,6 +176,14 @@ impl Ledger {
         put(&self.path("restored", vm), restored)
     }
 
+    pub fn resumed(&self, vm: &Uuid) -> Result<BTreeMap<String, Token>> {
+        get(&self.path("resumed", vm)).map(Option::unwrap_or_default)
+    }
+
+    pub fn note_resumed(&self, vm: &Uuid, last_writers: &BTreeMap<String, Token>) -> Result<()> {
+        put(&self.path("resumed", vm), last_writers)
+    }
+
     pub fn note_saving(&self, vm: &Uuid) -> Result<()> {
         put(&self.path("saving", vm), &())
     }
@@ -215,7 +226,7 @@ impl Ledger {
     /// Dismisses the VM's watcher too.
     pub fn forget_run(&self, vm: &Uuid) -> Result<()> {
         self.set_watcher(vm, None)?;
-        ["uncopied", "outrun", "shared", "unplugged", "restored", "saving", "earlier-save"]
+        ["uncopied", "outrun", "shared", "unplugged", "restored", "resumed", "saving", "earlier-save"]
             .iter()
             .try_for_each(|folder| remove(&self.path(folder, vm)))
     }
@@ -227,6 +238,12 @@ impl Ledger {
     pub fn set_uncopied(&self, vm: &Uuid, serial: Option<u64>) -> Result<()> {
         let path = self.path("uncopied", vm);
         serial.map_or_else(|| remove(&path), |serial| put(&path, &serial))
+    }
+
+    pub fn vms_with_tokens(&self) -> Result<Vec<Uuid>> {
+        let folder = self.path("running", "");
+        let entries = unless_missing(&folder, std::fs::read_dir(&folder))?.into_iter().flatten();
+        entries.map(|entry| entry?.file_name().to_string_lossy().parse()).collect()
     }
 
     /// The last writer that stands for this saved memory.

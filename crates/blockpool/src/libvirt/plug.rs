@@ -3,15 +3,18 @@
 use super::arrival::Newcomer;
 use super::disk_xml::DiskXml;
 use super::domain::{Domain, Layer};
+use super::notes::Restored;
 use super::wanted::Wanted;
-use super::{admission, virsh, watch};
+use super::{admission, departure, virsh, watch};
 use crate::commands::AttachMode;
+use crate::manager::background::log;
 use crate::manager::ending::{end, end_each};
 use crate::manager::ledger::{Held, Step};
 use crate::manager::site::{Manager, Site};
 use anyhow::{Context, Result, ensure};
 use blockpool_block::Token;
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::path::Path;
 
 /// From then on the hook treats the disk like the VM's others.
@@ -25,6 +28,16 @@ pub async fn plug(config: &Path, vm: &str, request: &DiskXml, is_persistent: boo
     let xml = request.element(&site, &operator, &name).await?;
     let domain = Domain::parse(&virsh::live_xml(&uuid)?)?;
     ensure!(site.named_sources(&domain).all(|it| it.disk != *disk), "{vm} has disk {disk} already");
+
+    // The disks that the VM was restored on won't show what it writes to this one.
+    if site.ledger.restored(&uuid)?.is_some() {
+        site.ledger.note_restored(&uuid, &Restored::MayHaveWrittenElsewhere)?;
+        for Held { disk, token } in site.ledger.held(&uuid)? {
+            if operator.has_disk(&disk).await? {
+                operator.end_reservation(&disk, token).await?;
+            }
+        }
+    }
 
     // The VM has had this disk before, if it has been unplugged. It then gets back what it has written.
     let earlier = Vec::from_iter(site.ledger.held(&uuid)?.into_iter().filter(|earlier| earlier.disk == *disk));
@@ -42,19 +55,19 @@ pub async fn plug(config: &Path, vm: &str, request: &DiskXml, is_persistent: boo
         undo.borrow_mut().push((Step::Part(parting), Held { disk: disk.clone(), token }));
         Ok(())
     };
-    let newcomer = Newcomer { site: &site, operator: &operator, vm: &uuid, note_undo: &note_undo };
+    let kept = RefCell::new(BTreeSet::new());
+    let note_kept = |disk: &str| {
+        kept.borrow_mut().insert(disk.to_owned());
+        Ok(())
+    };
+    let newcomer =
+        Newcomer { site: &site, operator: &operator, domain: &domain, note_undo: &note_undo, note_kept: &note_kept };
     let wanted = Wanted { disk: disk.clone(), name, layer: Layer::Raw };
     admission::for_boot(&domain, &wanted, &head)?;
     let plugged = async {
         if is_its_own {
             newcomer.attach(&wanted, Token(rand::random()), AttachMode::Start, &head).await?;
         } else {
-            // libvirt would say so only after the reset.
-            ensure!(
-                !domain.targets.contains(&request.target),
-                "{vm} has a {} already; choose another --target",
-                request.target
-            );
             newcomer.attach_afresh(&wanted).await?;
         }
         operator.plug(&site.host, &format!("{disk}@{}", wanted.name)).await?;
@@ -70,7 +83,13 @@ pub async fn plug(config: &Path, vm: &str, request: &DiskXml, is_persistent: boo
         if let Some((_, last_writer)) = undo.last().filter(|_| is_its_own && !is_refused) {
             site.ledger.hold(&uuid, last_writer)?;
         }
+        if is_refused && let Err(error) = departure::give_back(&site, &kept.take()).await {
+            log(&format!("{error:#}"));
+        }
         return Err(error);
+    }
+    if let Some((_, Held { token, .. })) = undo.take().pop().filter(|_| !kept.take().is_empty()) {
+        operator.end_reservation(disk, token).await.unwrap_or_else(|error| log(&format!("{error:#}")));
     }
     end(&site, &uuid, earlier, Step::Detach).await?;
     watch::start(&site, &uuid, Path::new("/"), false)

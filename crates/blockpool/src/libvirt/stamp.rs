@@ -7,6 +7,7 @@
 //! <attachments serial="…">
 //!   <disk name="vm1" token="…"/>
 //!   <unplugged name="scratch" token="…"/>
+//!   <resumed name="vm1" token="…"/>
 //!   <shared name="apps" version="…"/>
 //!   <restore serial="…"><disk name="vm1" token="…"/></restore>  <!-- or <migration>, until the VM runs -->
 //! </attachments>
@@ -33,6 +34,8 @@ pub struct Stamp {
     pub tokens: BTreeMap<String, Token>,
     /// The last tokens of the disks that had left the VM before a migration or a save.
     pub unplugged: BTreeMap<String, Token>,
+    /// The last writers that the VM was restored on, which stay until it writes.
+    pub resumed: BTreeMap<String, Token>,
     /// The versions that the VM's read-only disks had when it got them on this host.
     pub shared: Versions,
 }
@@ -100,6 +103,7 @@ impl Stamp {
             cannot_migrate: element.attribute("migrates") == Some("no"),
             tokens: entries("disk", "token")?,
             unplugged: entries("unplugged", "token")?,
+            resumed: entries("resumed", "token")?,
             shared: entries("shared", "version")?.into_iter().map(|(name, version)| (name, version.0)).collect(),
         })
     }
@@ -141,6 +145,7 @@ impl Stamp {
         writer.create_element(tag).with_attributes(attributes.into_iter().flatten()).write_inner_content(|writer| {
             let entries = (self.tokens.iter().map(|(disk, token)| ("disk", disk, "token", *token)))
                 .chain(self.unplugged.iter().map(|(disk, token)| ("unplugged", disk, "token", *token)))
+                .chain(self.resumed.iter().map(|(disk, token)| ("resumed", disk, "token", *token)))
                 .chain(self.shared.iter().map(|(name, version)| ("shared", name, "version", Token(*version))));
             for (tag, name, key, value) in entries {
                 let attributes = [("name", &**name), (key, &value.to_string())];

@@ -19,7 +19,7 @@ use blockpool_daemon::token_open_here;
 use blockpool_disk::MarkChange;
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 /// Between two looks at a migration.
@@ -29,8 +29,6 @@ const POLL: Duration = Duration::from_millis(100);
 const BLOCKED_AFTER_POLLS: u32 = 20;
 /// libvirt is being restarted, or is busy with this VM.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// No event tells that a disk has got auto-reset.
-const GUARD_EVERY: Duration = Duration::from_secs(3);
 /// The rest of the watcher's work needs no etcd, and must go on without it.
 const ASK_ETCD_FOR: Duration = Duration::from_secs(10);
 
@@ -44,6 +42,16 @@ pub fn start(site: &Site, vm: &Uuid, root: &Path, may_be_incoming: bool) -> Resu
         "watch",
         incoming.into_iter().chain([format!("--root={}", root.display()), vm.to_string(), number.to_string()]),
     )
+}
+
+/// After an upgrade. A libvirt that is down needs none of this, since it calls the hook for each VM when it starts.
+pub fn replace_all(site: &Site) -> Result<()> {
+    for vm in site.ledger.vms_with_tokens()? {
+        if virsh::is_running(&vm).unwrap_or(false) {
+            start(site, &vm, Path::new("/"), true)?;
+        }
+    }
+    resume_retries(site)
 }
 
 fn live_domain(vm: &Uuid) -> Result<Domain> {
@@ -63,10 +71,9 @@ pub async fn watch(config: &Path, vm: &Uuid, root: &Path, number: u64, may_be_in
         unmarked: BTreeSet::new(),
         overlaid: BTreeSet::new(),
         has_closed_restore: false,
-        lacks_versions: false,
+        owes_etcd: false,
         insertions: BTreeSet::new(),
-        unguarded: Vec::new(),
-        guard_at: Instant::now(),
+        has_seen_restart: false,
     };
     while watcher.is_wanted()? {
         let work = async {
@@ -98,14 +105,12 @@ struct Watcher<'a> {
     overlaid: BTreeSet<Token>,
     /// This process has made sure that the save which the VM came from is never given back.
     has_closed_restore: bool,
-    /// etcd has yet to tell the version of a read-only disk that the VM has got.
-    lacks_versions: bool,
+    /// Something of the last XML has yet to be noted, since etcd has not answered.
+    owes_etcd: bool,
     /// Those of the XML for which the versions were last noted.
     insertions: BTreeSet<(String, String)>,
-    /// The disks that the VM writes, if it restarts at a poweroff.
-    unguarded: Vec<String>,
-    /// When to ask next whether one of those has auto-reset.
-    guard_at: Instant,
+    /// The heads may say that the VM restarts at a poweroff.
+    has_seen_restart: bool,
 }
 
 impl Watcher<'_> {
@@ -181,12 +186,7 @@ impl Watcher<'_> {
             }
             let follow = async {
                 self.end_reservations().await?;
-                let stamp = if let Some(domain) = domain { Some(self.follow_xml(domain).await?) } else { None };
-                if !self.unguarded.is_empty() && (stamp.is_some() || Instant::now() >= self.guard_at) {
-                    _ = timeout(GUARD_EVERY, self.guard_auto_reset()).await;
-                    self.guard_at = Instant::now() + GUARD_EVERY;
-                }
-                anyhow::Ok(stamp)
+                anyhow::Ok(if let Some(domain) = domain { Some(self.follow_xml(domain).await?) } else { None })
             };
             // That may wait for etcd, and a copy of the memory must not. It is begun again after any event.
             let event = tokio::select! {
@@ -204,7 +204,7 @@ impl Watcher<'_> {
                 }
                 event = events.next() => Some(event),
             };
-            has_news = event.is_some() || may_have_missed || self.lacks_versions;
+            has_news = event.is_some() || may_have_missed || self.owes_etcd;
             match event {
                 _ if !self.is_wanted()? => {}
                 None if may_have_missed => (serial, may_have_missed) = (self.catch_up(serial)?, false),
@@ -222,16 +222,30 @@ impl Watcher<'_> {
         Ok(())
     }
 
-    /// A restart at a poweroff hides each shutdown from the hook, which is why a boot refuses that setting.
-    async fn guard_auto_reset(&self) -> Result<()> {
-        let (operator, vm) = (self.site.operator().await?, self.vm);
-        for disk in &self.unguarded {
-            if operator.head_of(disk).await?.switches.auto_reset && self.is_wanted()? {
+    /// A restart at a poweroff hides each shutdown from the hook. So the heads are told, which refuses `auto-reset on`, and
+    /// if a disk has auto-reset already, the setting is taken back.
+    async fn guard_auto_reset(&mut self, domain: &Domain) -> Result<()> {
+        self.has_seen_restart |= domain.restarts_on_poweroff;
+        if !self.has_seen_restart {
+            return Ok(());
+        }
+        let (operator, vm, held) = (self.site.operator().await?, self.vm, self.site.ledger.tokens(self.vm)?);
+        for Wanted { disk, layer, .. } in self.site.wanted_by(domain)? {
+            let restarts = domain.restarts_on_poweroff && layer.is_written();
+            let has_auto_reset = async || anyhow::Ok(operator.head_of(&disk).await?.switches.auto_reset);
+            if let Some(token) = held.get(&disk)
+                && !(restarts && has_auto_reset().await?)
+            {
+                let marks = MarkChange { restarts_at_poweroff: Some(restarts), ..MarkChange::NONE };
+                operator.mark(&disk, *token, marks).await?;
+            }
+            if restarts && has_auto_reset().await? && self.is_wanted()? {
                 virsh::end_at_poweroff(vm)?;
                 log(&format!("VM {vm} ends at its next poweroff after all, since disk {disk} has auto-reset"));
-                break;
+                return Ok(());
             }
         }
+        self.has_seen_restart = domain.restarts_on_poweroff;
         Ok(())
     }
 
@@ -340,12 +354,10 @@ impl Watcher<'_> {
             return Ok(domain.stamp);
         }
         site.ledger.note_overlays(&domain)?;
-        let unguarded = wanted.iter().filter(|it| domain.restarts_on_poweroff && it.layer.is_written());
-        self.unguarded = unguarded.map(|it| it.disk.clone()).collect();
         if !self.has_closed_restore && site.has_outgrown_restore(&domain)? {
             site.ledger.note_restored(vm, &Restored::MayHaveWrittenElsewhere)?;
             for (disk, token) in &held {
-                site.operator().await?.close_resumption(disk, *token).await?;
+                site.operator().await?.end_reservation(disk, *token).await?;
             }
             self.has_closed_restore = true;
         }
@@ -362,10 +374,9 @@ impl Watcher<'_> {
                 self.unmarked.remove(&token);
             }
             if let Some(token) = own.filter(|own| layer == Layer::Backing && !self.overlaid.contains(own)) {
-                site.operator()
-                    .await?
-                    .mark(&disk, token, MarkChange { overlaid: Some(true), ..MarkChange::NONE })
-                    .await?;
+                let operator = site.operator().await?;
+                operator.end_reservation(&disk, token).await?;
+                operator.mark(&disk, token, MarkChange { overlaid: Some(true), ..MarkChange::NONE }).await?;
                 self.overlaid.insert(token);
             }
             if let Some(token) = own.filter(|own| layer.is_written() && self.overlaid.contains(own)) {
@@ -373,7 +384,9 @@ impl Watcher<'_> {
                 self.overlaid.remove(&token);
             }
         }
-        self.lacks_versions = !matches!(timeout(ASK_ETCD_FOR, self.note_shared(&domain)).await, Ok(Ok(())));
+        let guarded = timeout(ASK_ETCD_FOR, self.guard_auto_reset(&domain)).await;
+        let noted = timeout(ASK_ETCD_FOR, self.note_shared(&domain)).await;
+        self.owes_etcd = !matches!((guarded, noted), (Ok(Ok(())), Ok(Ok(()))));
         Ok(domain.stamp)
     }
 
@@ -438,6 +451,7 @@ fn next_stamp(site: &Site, vm: &Uuid, watcher: u64) -> Result<Stamp> {
     let stamp = Stamp {
         cannot_migrate: !virsh::gives_reasons(),
         unplugged: site.ledger.unplugged(vm)?,
+        resumed: site.ledger.resumed(vm)?,
         shared: site.ledger.shared_at_arrival(vm)?,
         ..Stamp::new(site.ledger.tokens(vm)?)
     };

@@ -5,6 +5,7 @@ use super::ledger::{Held, Step};
 use super::site::{Manager, Site};
 use crate::commands::{Handover, Operator};
 use anyhow::{Context, Result, anyhow};
+use blockpool_block::Token;
 use futures::TryFutureExt;
 use futures::future::join_all;
 use std::path::Path;
@@ -111,14 +112,19 @@ async fn within(limit: Duration, work: impl Future<Output = Result<()>>) -> Resu
     timeout(limit, work).await.unwrap_or_else(|_| Err(anyhow!("no answer in {limit:?}")))
 }
 
+async fn retire(operator: &Operator, disk: &str, token: Token, is_uncovered: bool) -> Result<()> {
+    operator.end_reservation(disk, token).await?;
+    if is_uncovered {
+        operator.uncover(disk, token).await?;
+    }
+    operator.end_after_shutdown(disk, token).await
+}
+
 async fn take(operator: &Operator, step: Step, Held { disk, token }: &Held) -> Result<()> {
     let taken = match step {
         Step::Detach => operator.detach(disk, *token).await,
         Step::Part(parting) => operator.part(disk, *token, parting).await,
-        Step::Retire => operator.end_after_shutdown(disk, *token).await,
-        Step::RetireUncovered => {
-            operator.uncover(disk, *token).and_then(|()| operator.end_after_shutdown(disk, *token)).await
-        }
+        Step::Retire | Step::RetireUncovered => retire(operator, disk, *token, step == Step::RetireUncovered).await,
         Step::Leave => {
             operator.handover(disk, Handover::From(*token)).and_then(|()| operator.detach(disk, *token)).await
         }

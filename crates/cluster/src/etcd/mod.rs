@@ -36,6 +36,6 @@ pub use pruning::FormerName;
 pub use quorum::{Census, EtcdMember, Quorum, VOTERS, member_name};
 pub use rebuild::{Rebuild, Succession, Vacancy};
 pub use registry::{HostEntry, Whereabouts, host_id};
-pub use saves::{Resumption, Versions};
+pub use saves::Versions;
 pub use upgrade::OldEtcd;
 pub use vms::Voucher;

@@ -208,6 +208,12 @@ impl Head {
         notice
     }
 
+    /// The token of a restore that has not used its save up: the last writer is still the saved memory (A2).
+    pub fn reserved(&self) -> Option<Token> {
+        let current = self.attachments.current.map(|current| current.token);
+        current.filter(|_| self.marks.saved && current != self.attachments.last_writer)
+    }
+
     pub fn is_notice(&self) -> bool {
         self.is_alone && self.owner().is_some_and(|owner| owner.run == 0)
     }

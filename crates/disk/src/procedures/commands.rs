@@ -14,8 +14,8 @@ use crate::runtime::io::Backoff;
 use crate::runtime::signal::race;
 use crate::state::disk::{Aim, Disk, State};
 use crate::state::owner::Alteration;
-use blockpool_block::{AttachmentChange, Folder, FolderOp, HostId, Refusal};
-use blockpool_store::{Change, Description, Epoch, Position, View};
+use blockpool_block::{AttachmentChange, Folder, FolderOp, HostId, Refusal, Token};
+use blockpool_store::{Change, Description, Epoch, Position, Snapshot, View};
 use futures::channel::oneshot;
 use std::time::Duration;
 
@@ -279,11 +279,19 @@ async fn confirm_files(disk: &Disk, head: &Head, position: Position) -> Result<b
 /// A reset or revert is written only in the epoch that has removed the attachments (D12).
 async fn alter(disk: &Disk, change: Change, seen: u32) -> Result<Head> {
     let _waiting = disk.wait_for_array(false);
-    check_change(disk, &change).await?;
+    let description = check_change(disk, &change).await?;
+    let recalled = match &change {
+        Change::Revert { name } => description.kept().filter(|kept| kept.is_named(name)).map(|kept| Token(kept.id)),
+        _ => None,
+    };
     let replacing = replaces_content(&change).then(|| disk.expect_replacement());
     let mut head = if replaces_content(&change) { insist(disk, Aim::Clear { seen }).await? } else { own(disk).await? };
     if matches!(change, Change::Snapshot { .. }) && head.content_since > seen {
         return Err(CommandError::Replaced);
+    }
+    // Its id says who wrote last, so nobody may have had the disk since the command looked.
+    if matches!(&change, Change::Snapshot { name, .. } if name == Snapshot::KEPT) && head.attachments_since != seen {
+        return Err(CommandError::Overtaken);
     }
     // Its QEMU keeps the size of its handshake, and would take all that the source writes beyond that for zeros.
     if let (Change::Grow { .. }, Some(incoming)) = (&change, head.attachments.incoming) {
@@ -297,7 +305,9 @@ async fn alter(disk: &Disk, change: Change, seen: u32) -> Result<Head> {
         }
         result?;
         drop(replacing);
-        if replaces_content(&change) && head.marks.used {
+        if let Some(last_writer) = recalled {
+            insist(disk, Aim::Recalled { since: head.epoch.number, last_writer }).await?;
+        } else if replaces_content(&change) && head.marks.used {
             insist(disk, Aim::Unused { since: head.epoch.number }).await?;
         }
         return Ok(head);
@@ -305,7 +315,7 @@ async fn alter(disk: &Disk, change: Change, seen: u32) -> Result<Head> {
 }
 
 /// Refuses what can't work before any attachment is removed for it.
-async fn check_change(disk: &Disk, change: &Change) -> Result<()> {
+async fn check_change(disk: &Disk, change: &Change) -> Result<Description> {
     let (_, description) = describe(disk).await?;
     description.check_change(change)?;
     if let Change::Revert { name } = change
@@ -314,7 +324,7 @@ async fn check_change(disk: &Disk, change: &Change) -> Result<()> {
     {
         return Err(CommandError::Invalid(format!("the snapshot {name:?} can't be opened: {error}")));
     }
-    Ok(())
+    Ok(description)
 }
 
 async fn alter_in(disk: &Disk, head: &Head, change: Change) -> Result<()> {

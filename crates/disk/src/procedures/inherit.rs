@@ -24,11 +24,13 @@ pub(crate) struct Inheritance {
     /// The holder that was sealed.
     pub source: Option<Incarnation>,
     pub is_home_quiet: bool,
+    /// Whether the sealed epoch has had a write of its own. None if no holder has told.
+    pub has_new_write: Option<bool>,
 }
 
 impl Inheritance {
     pub fn of(mark: Position) -> Inheritance {
-        Inheritance { mark, pieces: Vec::new(), source: None, is_home_quiet: false }
+        Inheritance { mark, pieces: Vec::new(), source: None, is_home_quiet: false, has_new_write: None }
     }
 }
 
@@ -133,7 +135,8 @@ async fn take_own(disk: &Disk, epoch: Epoch) -> Option<Inheritance> {
     let sealed = state.sealed.get_mut(&epoch)?;
     sealed.take_over_at = disk.io.now();
     let pieces = sealed.pieces.iter().map(|piece| piece.copy(&disk.memory)).collect();
-    Some(Inheritance { pieces, source: Some(disk.io.me), ..Inheritance::of(sealed.mark) })
+    let has_new_write = Some(sealed.has_new_write);
+    Some(Inheritance { pieces, source: Some(disk.io.me), has_new_write, ..Inheritance::of(sealed.mark) })
 }
 
 async fn pull(disk: &Disk, head: &Head, holder: Incarnation) -> Result<Option<Inheritance>, Trouble> {
@@ -143,8 +146,8 @@ async fn pull(disk: &Disk, head: &Head, holder: Incarnation) -> Result<Option<In
     loop {
         let question = Question::Page { index: log.pieces.len() as u32, by_fingerprint };
         let Some(Answer::Page(page)) = ask_patiently(disk, holder, head.epoch, question).await else { return Ok(None) };
-        let Page { mark, pages, writes, is_home_quiet } = page;
-        (log.mark, log.is_home_quiet) = (mark, is_home_quiet);
+        let Page { mark, pages, writes, is_home_quiet, has_new_write } = page;
+        (log.mark, log.is_home_quiet, log.has_new_write) = (mark, is_home_quiet, Some(has_new_write));
         if pages == 0 {
             // Its rescue may have ended since the page before.
             log.pieces.clear();
@@ -181,7 +184,13 @@ pub(crate) fn page(disk: &Disk, epoch: Epoch, index: u32, by_fingerprint: bool) 
     }
     let writes =
         sealed.pieces.get(index as usize).map(|piece| piece.to_send(now, |_| by_fingerprint)).unwrap_or_default();
-    Answer::Page(Page { mark: sealed.mark, pages: sealed.pieces.len() as u32, writes, is_home_quiet })
+    Answer::Page(Page {
+        mark: sealed.mark,
+        pages: sealed.pieces.len() as u32,
+        writes,
+        is_home_quiet,
+        has_new_write: sealed.has_new_write,
+    })
 }
 
 /// Once the file is whole, the sealed log has no writes, and any host can take it (D7).

@@ -2,7 +2,7 @@
 
 use super::inherit::{Inheritance, ask_for_rescue, inherit_confirmed, while_telling_holders};
 use super::witness::{look, read_head, witness};
-use super::{array, detour, home, logging, probe, reopen};
+use super::{array, detour, home, logging, probe, reopen, reservation};
 use crate::interface::command::{CommandError, Trouble};
 use crate::interface::head::{Head, HeadFormat, Switches, Tenure, VmMarks};
 use crate::interface::message::Message;
@@ -46,6 +46,7 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
     if !matches!(aim, Aim::Tidy { .. }) {
         disk.change(|state| state.tidier = None);
     }
+    let mut refusal = None;
     let next = while_telling_holders(disk, &head, async {
         let mut log = match aim {
             Aim::Reopen(accepted) => reopen::inherit_from_folder(disk, accepted).await?,
@@ -64,6 +65,14 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
         if planted!(CloseWithLog) && log.source != Some(disk.io.me) {
             log.pieces.clear();
         }
+        // A2. The aim is judged again, and if that now fails, the rename only uses the save up.
+        let (head, aim, plan) = match reservation::after_log(disk, &head, aim, &log).await {
+            None => (head.clone(), aim, plan),
+            Some(used) => match self::plan(disk, &used, aim).unwrap_or_else(|error| refusal.replace(error).and(None)) {
+                Some(plan) => (used, aim, plan),
+                None => (used.clone(), &Aim::Open, self::plan(disk, &used, &Aim::Open)?.ok_or(Trouble::Contended)?),
+            },
+        };
         // Only the description says whether it has a home volume.
         if disk.state().last_view.is_none() && home::is_written_through_here(disk, plan.switches, &plan.attachments) {
             array::open(disk, log.mark).await.ok();
@@ -90,7 +99,7 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
     }
     tracing::debug!(disk = disk.id().0, epoch = next.epoch.number, tenure = ?next.tenure, "changed the head");
     spread(disk, &head, &next);
-    Ok(next)
+    refusal.map_or(Ok(next), Err)
 }
 
 /// S15. The next attempt goes on from the notice.
@@ -155,12 +164,20 @@ fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandErro
             if marks != head.marks && *seen != head.attachments_since {
                 return Err(CommandError::Overtaken);
             }
+            // Only that mark makes later takeovers look for writes.
+            if head.reserved().is_some() && !marks.saved && attachments.current == head.attachments.current {
+                attachments.last_writer = head.reserved();
+            }
             if (attachments, marks) == (head.attachments, head.marks) {
                 return Ok(None);
             }
             where_written(&attachments)
         }
-        Aim::Unused { since } if *since != head.attachments_since => return Ok(None),
+        Aim::Unused { since } | Aim::Recalled { since, .. } if *since != head.attachments_since => return Ok(None),
+        Aim::Recalled { last_writer, .. } => {
+            attachments.last_writer = Some(*last_writer);
+            where_written(&attachments)
+        }
         Aim::Unused { .. } => {
             marks.used = false;
             where_written(&attachments)
@@ -243,6 +260,9 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
     if planted!(ReopenKeepsTokens) && matches!(aim, Aim::Reopen(_)) {
         content_since = head.content_since;
     }
+    let saved = plan.marks.saved && !replaces;
+    // That mark ends with its VM.
+    let restarts_at_poweroff = plan.marks.restarts_at_poweroff && (saved || !plan.attachments.is_empty());
     let has_no_peer = disk.config.replicas > 0 && matches!(&tenure, Tenure::Open { peers, .. } if peers.is_empty());
     let is_at_work = matches!(tenure, Tenure::Open { .. }) || matches!(aim, Aim::Tidy { is_done: false, .. });
     Ok(Head {
@@ -250,7 +270,7 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
         base: log.mark,
         attachments: plan.attachments,
         attachments_since: if keeps_attachments { head.attachments_since } else { number },
-        marks: VmMarks { saved: plan.marks.saved && !replaces, ..plan.marks },
+        marks: VmMarks { saved, restarts_at_poweroff, ..plan.marks },
         content_since,
         home_writer: home_writer(disk, &disk.state(), newest, plan, log, is_at_work),
         needs_upkeep: plan.needs_upkeep && tenure == Tenure::Closed,

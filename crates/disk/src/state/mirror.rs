@@ -23,6 +23,8 @@ pub(crate) struct Mirror {
     /// It holds every piece up to this one, and no other.
     through: u64,
     pub log: Log,
+    /// See [`Sealed::has_new_write`].
+    has_new_write: bool,
     /// How many spare copies it has begun (S16).
     spares: u32,
     spared: Option<Spared>,
@@ -42,7 +44,20 @@ impl Mirror {
     pub fn open(shared: &Shared, id: LogId, owner: Incarnation, (mark, rank): (Position, u8)) -> Mirror {
         let term = shared.accounts.borrow_mut().open(&shared.io, owner, id);
         let (log, spared, begun_through, needless) = Default::default();
-        Mirror { id, owner, rank, term, mark, through: 0, log, spares: 0, spared, begun_through, needless }
+        Mirror {
+            id,
+            owner,
+            rank,
+            term,
+            mark,
+            through: 0,
+            log,
+            has_new_write: false,
+            spares: 0,
+            spared,
+            begun_through,
+            needless,
+        }
     }
 
     pub fn mark(&self) -> Position {
@@ -72,6 +87,7 @@ impl Mirror {
                 Err(Unheld::Malformed) => return Holding::Refused,
             }
             self.through = sequence;
+            self.has_new_write |= !is_copy;
         }
         self.holding()
     }
@@ -128,7 +144,8 @@ impl Mirror {
         }
         let since = self.log.oldest().map(|cut| cut.since);
         let pieces = self.log.into_pieces(shared.memory.piece_writes, shared.memory.cut_writes);
-        Sealed { leased_until, ..Sealed::new(shared.io.now(), self.rank, self.mark, pieces, since) }
+        let has_new_write = self.has_new_write;
+        Sealed { leased_until, has_new_write, ..Sealed::new(shared.io.now(), self.rank, self.mark, pieces, since) }
     }
 }
 
@@ -138,6 +155,8 @@ pub(crate) struct Sealed {
     pub mark: Position,
     /// With those that had not committed.
     pub pieces: Vec<Piece>,
+    /// The log has had a write that it didn't inherit, which may be below the mark by now (A2).
+    pub has_new_write: bool,
     pub oldest_write: Time,
     /// The log must not be used before this.
     pub leased_until: Time,
@@ -164,8 +183,17 @@ impl Sealed {
     pub fn new(now: Time, rank: u8, mark: Position, mut pieces: Vec<Piece>, oldest_write: Option<Time>) -> Sealed {
         pieces.retain(|piece| !piece.entries().is_empty());
         let (oldest_write, rescue) = (oldest_write.unwrap_or(now), Rescue::NotBegun);
-        let mut sealed =
-            Sealed { rank, mark, pieces, oldest_write, leased_until: now, sealed_at: now, take_over_at: now, rescue };
+        let mut sealed = Sealed {
+            rank,
+            mark,
+            pieces,
+            has_new_write: false,
+            oldest_write,
+            leased_until: now,
+            sealed_at: now,
+            take_over_at: now,
+            rescue,
+        };
         sealed.wait_for_taker(now);
         sealed
     }

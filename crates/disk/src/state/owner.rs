@@ -168,6 +168,7 @@ impl Owner {
     pub fn seal(self, shared: &Shared) -> (Sealed, Vec<(ConnectionId, Option<u64>)>) {
         let mark = self.marks.as_ref().map_or(self.head.base, |marks| marks.newest().position());
         let oldest_write = self.log.oldest().map(|cut| cut.since);
+        let has_new_write = self.stream.has_new_write();
         let uncommitted = self.stream.end(shared);
         // They may go on with the last cut, which must stay within its bound (D5).
         let more_writes = uncommitted.iter().map(|pending| pending.piece.entries().len()).sum();
@@ -177,7 +178,7 @@ impl Owner {
             pieces.push(pending.piece);
             parts.extend(pending.parts);
         }
-        (Sealed::new(shared.io.now(), 0, mark, pieces, oldest_write), parts)
+        (Sealed { has_new_write, ..Sealed::new(shared.io.now(), 0, mark, pieces, oldest_write) }, parts)
     }
 }
 

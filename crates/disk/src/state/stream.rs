@@ -112,6 +112,10 @@ impl Stream {
         self.inherited
     }
 
+    pub fn has_new_write(&self) -> bool {
+        self.committed + self.pending.len() as u64 > self.inherited
+    }
+
     pub fn inherited_bytes(&self) -> usize {
         self.inherited_bytes
     }

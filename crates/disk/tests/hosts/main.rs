@@ -19,6 +19,7 @@ mod moves;
 mod orphans;
 mod own_reads;
 mod rollbacks;
+mod saves;
 mod shutdown;
 mod snapshots;
 mod succession;

@@ -258,7 +258,9 @@ async fn find_state(
 
 impl StoredDisk {
     pub async fn open_snapshot(&self, name: &str) -> Result<View> {
-        let (Content::Folder(_, now), Some(snapshot)) = (&self.content, self.description.snapshot(name)) else {
+        let (Content::Folder(_, now), Some(snapshot)) =
+            (&self.content, self.description.snapshot(name).filter(|it| !it.is_kept()))
+        else {
             bail!("it has no snapshot {name:?}");
         };
         let view = View::open(&self.storage, &page_cache(), now.disk(), snapshot.position).await;

@@ -1,7 +1,7 @@
 //! Reading all of a disk as it was at one moment, while its owner may go on.
 
 use super::BLOCK;
-use super::disk::{Content, Source, StoredDisk, Tolerance};
+use super::disk::{Source, StoredDisk, Tolerance};
 use super::skipped::Skipped;
 use crate::commands::Bars;
 use crate::commands::folders::CheckedImage;
@@ -38,14 +38,6 @@ impl Moment<'_> {
         let record = operator.disk(self.name).await?;
         operator.make_durable(&record, Command::Flush, &operator.head(&record).await?).await?;
         self.open_as_it_is().await
-    }
-
-    /// It counts all writes that were acknowledged before the call.
-    pub async fn logged_bytes(self) -> Result<u64> {
-        match self.open().await?.content {
-            Content::Folder(_, view) | Content::Snapshot(view) => Ok(view.logged_bytes()),
-            Content::Old(_) => bail!("disk {} has no folder", self.name),
-        }
     }
 
     pub(super) async fn open_as_it_is(self) -> Result<StoredDisk> {

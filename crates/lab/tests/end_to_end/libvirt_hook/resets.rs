@@ -322,18 +322,81 @@ fn a_revert_keeps_the_disk_despite_a_rollout_and_even_if_its_snapshot_has_no_sta
 }
 
 #[test]
-fn a_vm_that_gets_auto_reset_while_it_runs_is_not_left_to_restart_at_its_poweroff() {
+fn auto_reset_is_refused_for_as_long_as_the_vm_restarts_at_its_poweroff() {
     let cluster = cluster_of_clones();
-    let libvirt = Libvirt::new(&cluster, 0, &DISKS[1..]);
-    libvirt.put("actions", "<on_poweroff>restart</on_poweroff>");
+    let (libvirt, restart) = (Libvirt::new(&cluster, 0, &DISKS[1..]), "<on_poweroff>restart</on_poweroff>");
+    let (xml, switch) = (
+        libvirt.xml("").replace("<devices>", &format!("{restart}<devices>")),
+        format!("disk auto-reset {} on", DISKS[1]),
+    );
+    libvirt.put("actions", restart);
+    // No watcher can have seen the setting while libvirt is down.
+    libvirt.put("down", "");
+    libvirt.calls(&xml, &LAUNCH).unwrap();
+    assert!(cluster.fails(&switch).contains("on_poweroff"));
+    fs::remove_file(libvirt.folder.join("down")).unwrap();
+    libvirt.release_with(&xml, "shutdown");
+    wait_for_steps(&libvirt);
+    cluster.ok(&switch);
+    cluster.ok(&switch.replace(" on", " off"));
+
     // The watcher removes this stamp once it has been through the XML.
-    libvirt.put("etc/libvirt/qemu/vm.xml", "urn:blockpool:libvirt:1");
+    let watcher_looks = || {
+        libvirt.put("etc/libvirt/qemu/vm.xml", "urn:blockpool:libvirt:1");
+        libvirt.tell("lifecycle", "Defined Updated");
+        libvirt.put("run/libvirt/qemu/vm.xml", "");
+        wait_until("the watcher has looked", || !libvirt.folder.join("etc/libvirt/qemu/vm.xml").exists());
+    };
     libvirt.start();
-    wait_until("the watcher has looked", || !libvirt.folder.join("etc/libvirt/qemu/vm.xml").exists());
-    let actions = || fs::read_to_string(libvirt.folder.join("actions")).unwrap();
-    assert!(actions().contains("restart"));
-    cluster.ok(&format!("disk auto-reset {} on", DISKS[1]));
-    wait_until("the action is set back", || actions().contains("destroy"));
+    watcher_looks();
+    assert!(cluster.fails(&switch).contains("on_poweroff"));
+    libvirt.put("actions", "");
+    (0..2).for_each(|_| watcher_looks());
+    cluster.ok(&switch);
+}
+
+#[test]
+fn a_boot_that_fails_after_its_reset_keeps_the_save_and_the_rollout() {
+    let cluster = cluster_of_clones();
+    let [first, second] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS[..1]));
+    first.start();
+    first.assert_writes(1);
+    let saved = first.save();
+    wait_for_steps(&first);
+    cluster.ok(&format!("disk reset {} --to v101", DISKS[0]));
+    first.release_with(&first.calls(&first.xml(""), &["prepare", "start"]).unwrap(), "failed");
+    assert_eq!(bytes_of_disks(&cluster)[0], 1);
+
+    // This time the host dies, so nothing gives the disk back.
+    first.calls(&first.xml(""), &["prepare", "start"]).unwrap();
+    assert_eq!(bytes_of_disks(&cluster)[0], 101);
+    cluster.detach_all(DISKS[0]);
+    assert!(!cluster.ok(&format!("disk snapshots {}", DISKS[0])).contains("kept"));
+    for command in ["disk delete", "disk reset"] {
+        assert!(cluster.fails(&format!("{command} {}", DISKS[0])).contains("a saved VM may need"));
+    }
+    second.launch(Some("restore"), &saved).unwrap();
+    assert_eq!(bytes_of_disks(&cluster)[0], 1);
+    second.release_with(&second.xml(&second.metadata()), "shutdown");
+    wait_for_steps(&second);
+    assert_eq!(bytes_of_disks(&cluster)[0], 101);
+    assert_refused(second.launch(Some("restore"), &saved), CHANGED);
+}
+
+#[test]
+fn a_boot_that_has_started_or_written_uses_the_save_up() {
+    let cluster = cluster_of_clones();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    for has_started in [false, true] {
+        libvirt.start();
+        let saved = libvirt.save();
+        libvirt.calls(&libvirt.xml(""), &LAUNCH[..2 + usize::from(has_started)]).unwrap();
+        if !has_started {
+            libvirt.assert_writes(2);
+        }
+        assert_refused(libvirt.launch(Some("restore"), &saved), CHANGED);
+        assert_eq!(bytes_of_disks(&cluster)[0], if has_started { 100 } else { 2 });
+    }
 }
 
 #[test]

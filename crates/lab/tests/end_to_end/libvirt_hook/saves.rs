@@ -253,6 +253,23 @@ fn a_restart_of_libvirt_changes_the_stamp_only_if_the_memory_may_have_been_copie
 }
 
 #[test]
+fn the_package_gives_each_running_vm_a_new_watcher() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let (earlier, note) =
+        (libvirt.start(), cluster.socket(0).with_added_extension("libvirt").join("watcher").join(UUID));
+    let watcher = fs::read_to_string(&note).unwrap();
+    let postinst = fs::read_to_string(repository().join("packaging/debian/postinst")).unwrap();
+    assert!(postinst.contains("blockpool libvirt watch-older"));
+    libvirt.blockpool(&["watch-older"]).succeeds();
+    assert_ne!(fs::read_to_string(note).unwrap(), watcher);
+    wait_until("the stamp has changed", || libvirt.metadata_now() != earlier);
+    let saved = libvirt.save();
+    assert_refused(libvirt.launch(Some("restore"), &earlier), CHANGED);
+    libvirt.launch(Some("restore"), &saved).unwrap();
+}
+
+#[test]
 fn a_saved_vms_disk_is_deleted_only_by_force() {
     let cluster = cluster();
     let [saved, stopped] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS[host..=host]));
@@ -450,7 +467,7 @@ fn a_restore_whose_host_dies_after_started_can_be_repeated_unless_a_disk_was_wri
     first.launch(Some("restore"), &saved).unwrap();
     let mut qemu = first.connect(DISKS[0]);
     qemu.read(0, 4096);
-    assert_refused(second.launch(Some("restore"), &saved), CHANGED);
+    assert_refused(second.launch(Some("restore"), &saved), "is in use on host-0");
     cluster.kill(Node::Host(0)).unwrap();
     second.launch(Some("restore"), &saved).unwrap();
     assert_eq!(bytes_of_disks(&cluster), [1, 1]);
