@@ -56,11 +56,10 @@ pub enum FolderOp {
     ListFiles { folder: Folder },
     /// Makes an empty file with a durable name, unless there is one. It never truncates.
     Create { folder: Folder, file: FileName },
-    /// Never creates the file. The offset and the length are whole blocks. Any part of a write may be lost until a
-    /// later `Flush` has succeeded. Success proves little: the file may have been deleted or rolled back (D2).
+    /// Durable once it has succeeded, and until then any part of it may be lost. It never creates the file. The offset
+    /// and the length are whole blocks. Success proves little: the file may have been deleted or rolled back (D2).
     Write { folder: Folder, file: FileName, offset: u64, payload: Vec<Payload> },
-    /// Fails if a write that this host has completed to the file since the last `Flush` or `Close` may have been lost.
-    /// Only one may be under way for a file.
+    /// Makes what can be read of the file durable. Only the writes of a host that ended before their answer need this.
     Flush { folder: Folder, file: FileName },
     /// Gives `Bytes`, fewer than asked for only where the file ends. The range may have any alignment. It may use a
     /// handle that is open already, and so may read a file that has lost this name.

@@ -8,13 +8,13 @@ use super::fence_agent::FenceAgent;
 use super::mailbox::{Event, Mailbox};
 use super::progress::LocalRecords;
 use blockpool_array::{Array, Operation, Outcome};
-use blockpool_block::{ArrayOp, BLOCK_BYTES, Folder, FolderOp, Incarnation};
+use blockpool_block::{ArrayOp, BLOCK_BYTES, DiskId, Folder, FolderOp, Incarnation};
 use blockpool_cluster::etcd::Etcd;
 use blockpool_cluster::links::{self, Dial};
 use blockpool_cluster::tls::Gate;
 use blockpool_disk::{EtcdOp, Work};
+use blockpool_store::Position;
 use futures::FutureExt;
-use futures::future::OptionFuture;
 use rustls::ClientConfig;
 use std::sync::Arc;
 use tokio::runtime::Handle;
@@ -85,11 +85,15 @@ impl BackgroundIo {
             _ => self.stats.array_others += 1,
         }
         let array = self.array.clone();
-        let recorded = blockpool_store::recorded_by(&op).map(|recorded| (self.records.clone(), recorded));
+        self.run(async move { Event::Folder { tag, result: array.folder(op).await } })
+    }
+
+    pub fn keep_record(&self, tag: u64, disk: DiskId, position: Position) {
+        let records = self.records.clone();
         self.run(async move {
-            let copy = recorded.as_ref().map(|(records, (disk, position))| records.keep(*disk, *position));
-            Event::Folder { tag, result: tokio::join!(array.folder(op), OptionFuture::from(copy.map(Box::pin))).0 }
-        })
+            records.keep(disk, position).await;
+            Event::Computed { tag }
+        });
     }
 
     pub fn compute(&self, tag: u64, work: Work) {

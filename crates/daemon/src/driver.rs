@@ -237,6 +237,7 @@ impl Driver {
                 self.array_watch.handle_cancel(tag);
                 self.at_array.remove(&tag).inspect(AbortHandle::abort);
             }
+            Output::KeepRecord { tag, disk, position } => self.background.keep_record(tag, disk, position),
             Output::Compute { tag, work } => self.background.compute(tag, work),
             Output::Finished { tag, result } => self.errands.handle_finished(tag, *result),
             Output::Left => {

@@ -7,6 +7,7 @@ use blockpool_block::{
 use blockpool_disk::{
     Command, CommandError, ConnectionId, EtcdOp, EtcdReply, Outcome, Reply, Request, RequestId, Work,
 };
+use blockpool_store::Position;
 
 #[derive(Clone, Debug)]
 pub enum Export {
@@ -59,7 +60,7 @@ pub enum Input {
         tag: u64,
         result: FolderResult,
     },
-    /// The work of [`Output::Compute`] has been run.
+    /// The work of [`Output::Compute`] or [`Output::KeepRecord`] is over.
     Computed {
         tag: u64,
     },
@@ -117,6 +118,12 @@ pub enum Output {
     /// Nobody waits for this `Folder` or `Array` read any more, so it needs no answer (R30).
     CancelRead {
         tag: u64,
+    },
+    /// Note on this machine's own disk that the position counts (D3). Then give [`Input::Computed`], also after a failure.
+    KeepRecord {
+        tag: u64,
+        disk: DiskId,
+        position: Position,
     },
     /// Run it on another thread, and then give [`Input::Computed`].
     Compute {

@@ -8,6 +8,8 @@ const THREADS: usize = 2;
 /// Everything that a trial counts, and that should be common.
 const REACHED: &[&str] = &[
     "attach",
+    "change landed by a second path",
+    "change sent through a helper",
     "connection closed by its host",
     "delete",
     "drain",
@@ -15,6 +17,7 @@ const REACHED: &[&str] = &[
     "fence on a shared mount",
     "folder checked",
     "handover",
+    "helper died amid an errand",
     "home volume checked",
     "host left in good order",
     "read",

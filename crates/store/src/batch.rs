@@ -233,7 +233,7 @@ impl Draft {
 
     /// Writes it durably. If that fails, any part of it may have landed, or may still.
     ///
-    /// The array may go back meanwhile, and so lose any stretch of what was written. So after the flush samples of
+    /// The array may go back meanwhile, and so lose any stretch of what was written. So afterwards samples of
     /// it must read back, as must the place where it meets the batch `before`, and its new files must be there (D2).
     pub async fn write(
         mut self,
@@ -256,9 +256,6 @@ impl Draft {
         }
         for writes in [first, middle, last] {
             files.write(file, writes).await?;
-        }
-        if !planted!(BatchNotFlushed) {
-            files.flush(file).await?;
         }
         if !planted!(NewFilesUnconfirmed) {
             Named::confirm_all(files, &self.new_files).await?;
@@ -296,10 +293,10 @@ async fn write_apart(files: Files<'_, impl Io>, position: Position, writes: &[Wr
     let apart = File::Header(position);
     files.create(apart).await?;
     files.write(apart, writes).await?;
-    files.flush(apart).await?;
     let confirmed = confirm(files, position, true).await;
     if let Err(Error::Damaged(_)) = confirmed {
         _ = files.delete(apart).await;
+        return Err(Error::Damaged(apart.name()));
     }
     confirmed
 }

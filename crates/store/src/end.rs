@@ -181,15 +181,15 @@ impl<I: Io> Search<'_, I> {
         if is_there
             && let Some(view) = unless_damaged(View::open_in(self.files, self.cache, self.disk, position).await)?
         {
-            // Its writer may have ended before the flush, and it is about to count. A folder that has lost a later
-            // position may have gone back to before the flush, too.
+            // Its writer may have ended amid a write, and it is about to count. A folder that has lost a later
+            // position may have gone back to such a moment, too.
             if !is_proven || self.lost.is_some() {
                 match self.files.flush(FileId::of(position)).await {
                     // A checkpoint whose segment is gone has been opened from its header's own file.
                     Err(Error::Damaged(_)) if is_proven => {}
                     flushed => flushed?,
                 }
-                // It needs the headers before it, which may have gone back to before their flushes too.
+                // It needs the headers before it, which may have gone back to the middle of their writes too.
                 let earlier: BTreeSet<FileId> = view.0.trail.iter().copied().map(FileId::of).collect();
                 for file in earlier.range(..FileId::of(position)) {
                     unless_damaged(self.files.flush(*file).await)?;

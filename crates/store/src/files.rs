@@ -116,6 +116,7 @@ impl<I: Io> Files<'_, I> {
         self.ask("the disk's folder".into(), |folder, _| FolderOp::Close { folder }).await.map(drop)
     }
 
+    /// For a file whose writer may have ended before its last write was answered.
     pub async fn flush(self, file: impl Into<File>) -> Result<()> {
         self.ask(file.into().name(), |folder, file| FolderOp::Flush { folder, file }).await.map(drop)
     }
@@ -148,7 +149,7 @@ impl<I: Io> Files<'_, I> {
         results.await.into_iter().try_for_each(|result| result.map(drop))
     }
 
-    /// A flush also succeeds on a file that was deleted, or that went back while it was written and so has a hole (D2).
+    /// A write also succeeds on a file that was deleted, or that went back while it was written and so has a hole (D2).
     pub async fn compare(self, file: FileId, samples: &[Sample]) -> Result<()> {
         let compare = |sample: &Sample| {
             let Sample { offset, length, hash } = *sample;

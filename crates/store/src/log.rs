@@ -2,7 +2,7 @@
 
 use crate::batch::{Batch, Draft, confirm};
 use crate::error::{Error, Result};
-use crate::file::{FileId, Kind};
+use crate::file::{File, FileId, Kind};
 use crate::files::Files;
 use crate::header::Preamble;
 use crate::io::Io;
@@ -35,7 +35,7 @@ impl Log {
         Log { numbers: Numbers::for_owner(epoch), settings, epoch, next: Next::NewSegment, failures: 0 }
     }
 
-    /// Succeeds once the batch is flushed and has been read back (D2).
+    /// Succeeds once the batch is durable and has been read back (D2).
     pub async fn write(&mut self, files: Files<'_, impl Io>, draft: Draft) -> Result<Batch> {
         let before = draft.before();
         // The batch would fail for this at its end, and leave another copy of itself.
@@ -60,6 +60,8 @@ impl Log {
                     self.next = Next::NewSegment;
                 }
             }
+            // That file has been deleted, and a copy of the request may still land. So its name is never needed again.
+            Err(Error::Damaged(ref name)) if *name == File::Header(position).name() => self.next = Next::NewSegment,
             // On a full array, each new segment would use up whatever room appears.
             Err(_) => {}
         }

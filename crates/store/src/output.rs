@@ -143,17 +143,10 @@ impl<I: Io> NewFile<'_, I> {
         Ok(())
     }
 
-    /// Makes the file durable, and gives its length.
+    /// Writes the rest, reads samples back (D2), and gives its length.
     pub async fn finish(mut self) -> Result<u64> {
         self.write_out().await?;
-        let confirmed = side_by_side(self.copies.iter().map(|copy| self.confirm(*copy))).await;
+        let confirmed = side_by_side(self.copies.iter().map(|copy| self.files.compare(*copy, &self.samples))).await;
         confirmed.into_iter().collect::<Result<()>>().map(|()| self.length)
-    }
-
-    async fn confirm(&self, copy: FileId) -> Result<()> {
-        if !planted!(OutputNotFlushed) {
-            self.files.flush(copy).await?;
-        }
-        self.files.compare(copy, &self.samples).await
     }
 }

@@ -156,7 +156,6 @@ impl<'a, I: Io> PackWriter<'a, I> {
             self.write(0, vec![Payload::Bytes([&MAGIC[..], &length, hash.as_bytes(), &index].concat().into())]);
         let written = written.await?;
         assert!(self.index.first().is_none_or(|(start, _)| written <= *start), "the index has had room");
-        self.files.flush(self.file).await?;
         match self.replaces {
             Some(old) => self.files.delete(old).await,
             None => Ok(()),

@@ -1,7 +1,7 @@
 //! Bugs that a test can plant, to show that the tests would find them. Each leaves out one part of one rule.
 
 blockpool_block::plantable_bugs! { &str;
-    "S3": OtherBytesInPlace, BatchNotFlushed, OutputNotFlushed;
+    "S3": OtherBytesInPlace, WriteNotDurable;
     "S9": OldRescueStandsIn;
     "S10": TornTakenForWhole;
     "S11": DeletesWorkInProgress, DeletesLaterEpochs, CleansOpenSegment;

@@ -108,7 +108,7 @@ async fn open_whole(files: Files<'_, impl Io>, file: File) -> Result<Option<(Bat
             && batch.has_its_files(files).await?
             && let Some(view) = unless_damaged(View::open_in(files, &cache, disk, position).await)?
         {
-            // Unless it is proven, its holder may have ended before the flush.
+            // Unless it is proven, its holder may have ended amid a write.
             if let File::Numbered(log) = file {
                 files.flush(log).await?;
             }
@@ -119,7 +119,7 @@ async fn open_whole(files: Files<'_, impl Io>, file: File) -> Result<Option<(Bat
 }
 
 /// Copies the kept files that the folder lacks, and says whether there were any. A file's length shows that it is
-/// whole, so each write is flushed before the next.
+/// whole, so each write is answered before the next.
 async fn bring_back(files: Files<'_, impl Io>, epoch: Epoch, settings: Settings) -> Result<bool> {
     let (beside, mut has_copied) = (Files { folder: Folder::GivenUp(files.folder.disk()), ..files }, false);
     for file in rescue_files(&unless_damaged(beside.list().await)?.unwrap_or_default(), epoch) {
@@ -133,7 +133,6 @@ async fn bring_back(files: Files<'_, impl Io>, epoch: Epoch, settings: Settings)
             let parts = [Payload::Bytes(bytes.clone()), padding(bytes.len())];
             for write in Write::split(start, parts, settings.write_bytes) {
                 files.write(file, &[write]).await?;
-                files.flush(file).await?;
             }
         }
         has_copied = true;

@@ -70,6 +70,13 @@ impl Blocks {
         self.flushed_length = self.length;
     }
 
+    /// Makes only these blocks durable.
+    fn settle(&mut self, bytes: Range<u64>) {
+        let blocks = bytes.start / BLOCK_BYTES as u64..bytes.end / BLOCK_BYTES as u64;
+        self.unflushed.retain(|index, _| !blocks.contains(index));
+        self.flushed_length = self.flushed_length.max(bytes.end);
+    }
+
     fn cut_power(&mut self, random: &mut Random) {
         let lost_share = [0.0, 0.1, 0.5, 1.0][random.below(4) as usize];
         let lost = std::mem::take(&mut self.unflushed).into_iter().filter(|_| random.fraction() < lost_share);
@@ -206,6 +213,18 @@ impl MemoryArray {
     }
 
     pub fn apply(&self, op: FolderOp) -> FolderResult {
+        let FolderOp::Write { folder, file, offset, payload } = &op else { return self.begin(op) };
+        let (folder, file, state) = (*folder, file.clone(), &mut *self.state());
+        let bytes = *offset..offset + payload.iter().map(|part| part.length() as u64).sum::<u64>();
+        state.apply(op)?;
+        if !planted!(WriteNotDurable) {
+            state.file(folder, &file)?.settle(bytes);
+        }
+        Ok(FolderReply::Done)
+    }
+
+    /// Like `apply`, for a request that has not been answered. A write can be read, but a power cut may still tear it.
+    pub fn begin(&self, op: FolderOp) -> FolderResult {
         self.state().apply(op)
     }
 

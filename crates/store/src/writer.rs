@@ -37,7 +37,7 @@ pub async fn create(io: &impl Io, disk: DiskId, epoch: Epoch, description: Descr
 
 /// Writes one epoch's batches, one at a time. Never make a second writer for an epoch.
 ///
-/// A call that succeeds has flushed and read back (D2), and gives the view at the new mark. After an error, or if a
+/// A call that succeeds has written durably and read back (D2), and gives the view at the new mark. After an error, or if a
 /// call was dropped, make any call again. What the failed one wrote may be in the folder, whole, until then.
 pub struct Writer {
     view: View,

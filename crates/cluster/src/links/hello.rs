@@ -40,6 +40,7 @@ pub enum Lane {
 impl Lane {
     pub fn of(message: &Message) -> Lane {
         match message {
+            Message::Disk(message) if message.is_bulk() => Lane::Bulk,
             Message::Disk(_) => Lane::Log,
             Message::Pool(message) if message.is_bulk() => Lane::Bulk,
             Message::Pool(_) => Lane::Pool,

@@ -3,7 +3,7 @@
 use super::table::Table;
 use crate::interface::head::Head;
 use crate::interface::message::{Answer, Append, Held, Holding, LogId, MESSAGE_BLOCKS, Message, Query, Question};
-use crate::procedures::{commands, detour, inherit, pass, queries};
+use crate::procedures::{commands, errand, inherit, pass, queries};
 use crate::runtime::signal::race;
 use crate::state::disk::{Aim, Disk};
 use crate::state::mirror::Mirror;
@@ -89,9 +89,14 @@ pub(crate) fn handle_question(table: &mut Table, from: Incarnation, tag: u64, lo
         table.get_or_add(log.disk);
     }
     let answer = match (table.get(log.disk), question) {
+        (disk, Question::StillErrand) => {
+            Some(disk.and_then(|disk| still_working(disk, from, tag)).unwrap_or(Answer::NoSuchErrand))
+        }
         (None, _) => Some(Answer::NotHere(None)),
-        (Some(disk), Question::Errand(errand)) => answer_later(disk, from, tag, async move |disk| {
-            detour::run_errand(disk, errand).await.unwrap_or(Answer::NotHere(None))
+        (Some(disk), Question::Errand(_)) if errand::is_busy(disk) => Some(Answer::Working),
+        (Some(disk), Question::Errand(asked)) => still_working(disk, from, tag).or_else(|| {
+            let answer = errand::run(disk, asked);
+            answer_later(disk, from, tag, async move |_| answer.await)
         }),
         (Some(disk), Question::Unsealed) => {
             Some(if disk.state().mirrors.contains_key(&log.epoch) { Answer::Unsealed } else { Answer::NotHere(None) })
@@ -138,6 +143,11 @@ fn answer_as_owner(
     answer_later(disk, from, tag, work)
 }
 
+fn still_working(disk: &Disk, from: Incarnation, tag: u64) -> Option<Answer> {
+    *disk.state().queries.get_mut(&(from, tag))? = disk.io.now();
+    Some(Answer::Working)
+}
+
 /// Starts the work once for each tag, and ends it when the asker stops asking.
 fn answer_later(
     disk: &Disk,
@@ -145,11 +155,10 @@ fn answer_later(
     tag: u64,
     work: impl AsyncFnOnce(&Disk) -> Answer + 'static,
 ) -> Option<Answer> {
-    let state = &mut *disk.state();
-    if let Some(asked_at) = state.queries.get_mut(&(from, tag)) {
-        *asked_at = disk.io.now();
-        return Some(Answer::Working);
+    if let Some(working) = still_working(disk, from, tag) {
+        return Some(working);
     }
+    let state = &mut *disk.state();
     if state.queries.len() >= MOST_QUERIES {
         return Some(Answer::Working);
     }

@@ -5,6 +5,7 @@ use super::command::{CommandError, Outcome};
 use super::etcd::EtcdOp;
 use super::message::Message;
 use blockpool_block::{ArrayOp, Block, BlockRange, DiskId, Fingerprint, FolderOp, Image, Incarnation};
+use blockpool_store::Position;
 use std::fmt;
 
 /// `Folder`, `Array`, `Etcd`, `ReadImage`, `SurveyImage`, `Fetch` and `Compute` get one answer, with the same tag.
@@ -58,6 +59,12 @@ pub enum Output {
     Compute {
         tag: u64,
         work: Work,
+    },
+    /// Note on this machine's own disk that the position counts (D3). Then call `handle_computed`, also after a failure.
+    KeepRecord {
+        tag: u64,
+        disk: DiskId,
+        position: Position,
     },
     /// Nobody waits for this `Folder` or `Array` read any more, so it needs no answer. No budget counts the reads of
     /// clients that have gone, and they must not pile up while the array hangs (R30).

@@ -5,4 +5,5 @@ pub(crate) mod forecast;
 pub(crate) mod membership;
 pub(crate) mod memory;
 pub(crate) mod pacer;
+pub(crate) mod paths;
 pub(crate) mod peers;

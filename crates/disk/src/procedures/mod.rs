@@ -7,6 +7,7 @@ mod boots;
 pub(crate) mod commands;
 pub(crate) mod detour;
 pub(crate) mod duty;
+pub(crate) mod errand;
 pub(crate) mod home;
 mod image_copy;
 pub(crate) mod inherit;

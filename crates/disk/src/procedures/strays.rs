@@ -98,9 +98,9 @@ impl Kept<'_> {
     }
 
     async fn finish(self) -> Result<(), Trouble> {
-        let (folder, Some(file)) = (self.folder(), self.file) else { return Ok(()) };
-        self.disk.io.folder(FolderOp::Flush { folder, file }).await?;
-        self.disk.io.folder(FolderOp::Close { folder }).await?;
+        if self.file.is_some() {
+            self.disk.io.folder(FolderOp::Close { folder: self.folder() }).await?;
+        }
         Ok(())
     }
 

@@ -7,8 +7,9 @@ use crate::interface::message::{Answer, Message};
 use crate::interface::output::{Output, Work};
 use crate::interface::status::Stats;
 use blockpool_block::{
-    ArrayOp, ArrayResult, Block, FolderOp, FolderResult, Incarnation, Map, Random, Survey, TICK, Time,
+    ArrayOp, ArrayResult, Block, DiskId, FolderOp, FolderResult, Incarnation, Map, Random, Survey, TICK, Time,
 };
+use blockpool_store::Position;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{AbortHandle, LocalBoxFuture, abortable};
@@ -201,6 +202,10 @@ impl Io {
         let work = Work(Box::new(move || drop(sender.send(work()))));
         self.call(&self.compute_calls, |tag| Output::Compute { tag, work }).await;
         receiver.try_recv().ok().flatten().expect("the driver runs the work before it answers")
+    }
+
+    pub async fn keep_record(&self, disk: DiskId, position: Position) {
+        self.call(&self.compute_calls, |tag| Output::KeepRecord { tag, disk, position }).await;
     }
 
     pub async fn sleep(&self, span: Duration) {

@@ -36,11 +36,13 @@ pub enum Call {
 }
 
 /// What a rule is told of a call.
+#[derive(Clone, Copy)]
 pub struct Access {
     pub host: usize,
     pub disk: Option<DiskId>,
     pub is_home: bool,
     pub is_write: bool,
+    /// A write to a folder ends with one. If only that fails, the bytes are there and not durable.
     pub is_flush: bool,
     pub changes_folder: bool,
 }
@@ -82,7 +84,10 @@ impl Call {
             is_home: matches!(self, Call::Home(_)),
             is_write: matches!(self, Call::Folder(FolderOp::Write { .. }) | Call::Home(Write { .. } | Discard { .. })),
             changes_folder: matches!(self, Call::Folder(op) if !op.only_looks()),
-            is_flush: matches!(self, Call::Folder(FolderOp::Flush { .. }) | Call::Home(Flush { .. })),
+            is_flush: matches!(
+                self,
+                Call::Folder(FolderOp::Write { .. } | FolderOp::Flush { .. }) | Call::Home(Flush { .. })
+            ),
         }
     }
 }
@@ -111,6 +116,12 @@ impl Faults {
         }
         let failure = fault.flatten().or_else(|| self.meets_bad_sector(&call).then(io_error));
         Some((call, failure.map(Failure)))
+    }
+
+    /// Whether the rule fails this write only as a flush.
+    pub fn lets_write_land(&self, host: usize, call: &Call) -> bool {
+        let access = Access { is_flush: false, ..call.access(host) };
+        access.is_write && self.rule.as_ref().is_some_and(|(rule, _)| !rule(&access))
     }
 
     fn meets_bad_sector(&self, call: &Call) -> bool {

@@ -2,10 +2,11 @@
 
 use crate::faults::io_error;
 use crate::guests::{Client, write_of};
-use crate::rig::Rig;
+use crate::rig::{Rig, incarnation};
 use blockpool_block::AttachmentChange::{Attach, Detach, HandoverFrom};
-use blockpool_block::{DiskId, Folder, Token};
+use blockpool_block::{DiskId, Token};
 use blockpool_disk::{Command, Reply, Request, Switches};
+use std::ops::Range;
 use std::time::Duration;
 
 struct Scene {
@@ -172,19 +173,25 @@ fn each_write_outlives_a_power_cut_after_ten_seconds_if_the_owners_mount_is_read
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the migration waits for the path")]
-fn a_write_that_has_no_room_gets_some_once_a_migration_waits_for_it() {
+fn a_vm_that_has_written_more_than_its_hosts_buffers_hold_can_be_migrated() {
+    for is_read_only in [false, true] {
+        migrate_after_large_writes(is_read_only);
+    }
+}
+
+fn migrate_after_large_writes(is_read_only: bool) {
     let mut rig = Rig::with_memory(&[16 << 20; 3]);
     let disks = [(); 3].map(|()| rig.create());
     let guests = disks.map(|disk| rig.attach_as(0, disk, Attach));
     guests.iter().for_each(|(guest, _)| _ = rig.write(*guest, 0, 1));
-    rig.hang(|it| it.host == 0);
+    match is_read_only {
+        true => rig.fail(io_error(), |it| it.host == 0 && it.changes_folder),
+        false => rig.hang(|it| it.host == 0),
+    }
     let heads = disks.map(|disk| rig.head(disk));
     let writes = Vec::from_iter((1..).zip(guests).map(|(n, (guest, _))| rig.submit(guest, write_of(n << 20, 2048))));
     rig.run(600);
-    assert!(disks.iter().all(|disk| rig.status(0, *disk).throttled.is_some()));
     assert_eq!(disks.map(|disk| rig.head(disk)), heads, "a seal has stopped the reads of a VM that stays");
 
     let (destination, _) = rig.attach_incoming(1, disks[0]);
@@ -195,32 +202,27 @@ fn a_write_that_has_no_room_gets_some_once_a_migration_waits_for_it() {
 }
 
 #[test]
-fn spare_copies_take_room_only_while_they_are_needed() {
-    let mut rig = Rig::of(2);
-    let disk = rig.create();
-    let guest = rig.attach(0, disk);
-    rig.write(guest, 0, 256);
-    rig.run(10);
-    rig.hang(|it| it.host == 0);
-    let before = rig.array.used_bytes();
-    for _ in 0..100 {
-        rig.write(guest, 0, 256);
-        rig.run(6);
-        assert!(rig.array.used_bytes() < before + (3 << 20), "1 MiB of writes has too many copies");
-    }
-    rig.run(4);
-    assert!(rig.outlives_power_cut_and_reopen(disk, 256));
-    let spares =
-        |rig: &Rig| rig.array.files(Folder::Disk(disk)).iter().filter(|name| name.get(25..28) == Some("-f9")).count();
-    assert_ne!(spares(&rig), 0);
-    rig.mend_array();
-    rig.run(10);
-    assert_eq!(spares(&rig), 0);
+fn a_lost_path_takes_no_more_room_than_one_that_works() {
+    let used_bytes = |is_lost: bool| {
+        let (mut rig, disk, guest) = with_guest(Rig::of(2));
+        rig.hang(move |it| is_lost && it.host == 0);
+        for _ in 0..100 {
+            rig.write(guest, 0, 256);
+            rig.run(6);
+        }
+        rig.run(4);
+        assert!(rig.outlives_power_cut_and_reopen(disk, 256));
+        rig.mend_array();
+        rig.run(10);
+        rig.array.used_bytes()
+    };
+    assert!(used_bytes(true) <= used_bytes(false));
 }
 
 #[test]
 fn a_migration_seals_no_owner_whose_peer_has_lost_its_path_too() {
     let mut rig = Rig::with_memory(&[16 << 20; 3]);
+    rig.keeps_blocks = true;
     let disk = rig.create();
     let guest = rig.attach(0, disk);
     let peer = rig.peer(disk);
@@ -230,10 +232,175 @@ fn a_migration_seals_no_owner_whose_peer_has_lost_its_path_too() {
     rig.run(20);
     let peer = rig.peer(disk);
     rig.hang(move |it| it.host == 0 || it.host == peer);
-    rig.submit(guest, write_of(1 << 20, 4096));
+    let (head, write) = (rig.head(disk), rig.submit(guest, write_of(1 << 20, 4096)));
     for _ in 0..60 {
         rig.run(1);
         assert!(rig.reads_within(1, guest, 1));
     }
-    assert!(rig.status(0, disk).throttled.is_some());
+    assert!(matches!(rig.take_reply(write), Some(Reply::Written)) && rig.head(disk) == head);
+}
+
+/// A guest on host 0 writes a new block every 2 s. Each must outlive a power cut 10 s later, and the disk must stay.
+fn assert_logs_in_time(rig: &mut Rig, disk: DiskId, guest: Client, addrs: Range<u64>) {
+    let first = addrs.start;
+    for addr in addrs {
+        // A write waits only for a change of the head, whose rename is hedged after 2 s.
+        assert!(rig.write(guest, addr, 1) < Duration::from_secs(3));
+        rig.run(2);
+        assert!(addr < first + 4 || rig.outlives_power_cut_and_reopen(disk, addr - 3), "block {} is lost", addr - 4);
+    }
+    assert_eq!(rig.head(disk).owner(), Some(incarnation(0)));
+}
+
+fn with_guest(mut rig: Rig) -> (Rig, DiskId, Client) {
+    let disk = rig.create();
+    let guest = rig.attach(0, disk);
+    rig.write(guest, 0, 1);
+    rig.run(10);
+    (rig, disk, guest)
+}
+
+#[test]
+fn one_host_with_a_path_is_enough_whichever_it_is() {
+    for (helper, hangs) in (1..6).flat_map(|helper| [(helper, false), (helper, true)]) {
+        println!("helper: {helper}, hangs: {hangs}");
+        let (mut rig, disk, guest) = with_guest(Rig::of(6));
+        match hangs {
+            true => rig.hang(move |it| it.host != helper),
+            false => rig.fail(io_error(), move |it| it.host != helper),
+        }
+        assert_logs_in_time(&mut rig, disk, guest, 1..12);
+    }
+}
+
+#[test]
+fn writes_are_logged_in_time_if_only_the_content_of_files_is_out_of_reach() {
+    for hangs in [false, true] {
+        let (mut rig, disk, guest) = with_guest(Rig::of(3));
+        match hangs {
+            true => rig.hang(|it| it.host == 0 && it.is_write),
+            false => rig.fail(io_error(), |it| it.host == 0 && it.is_write),
+        }
+        assert_logs_in_time(&mut rig, disk, guest, 1..50);
+    }
+}
+
+#[test]
+fn logging_goes_on_when_helpers_die_or_lose_their_paths() {
+    let (mut rig, disk, guest) = with_guest(Rig::of(6));
+    rig.hang(|it| it.host <= 2);
+    assert_logs_in_time(&mut rig, disk, guest, 1..10);
+    rig.kill(3);
+    assert_logs_in_time(&mut rig, disk, guest, 10..20);
+    rig.hang(|it| it.host != 5);
+    assert_logs_in_time(&mut rig, disk, guest, 20..30);
+}
+
+/// The stuck request lands when the path is back, long after its copy and the deletes that have followed.
+#[test]
+fn a_path_may_be_lost_at_any_request_of_a_batch_a_checkpoint_or_a_sweep() {
+    for lost_after in 0.. {
+        let mut rig = Rig::of(3);
+        let disk = rig.create_plain();
+        let guest = rig.attach(0, disk);
+        rig.write(guest, 0, 1);
+        let (ops, end) = (rig.array.ops() + lost_after, rig.now + Duration::from_secs(60));
+        if !rig.run_until(|rig| (rig.array.ops() >= ops || rig.now >= end).then_some(rig.now < end)) {
+            return assert!(lost_after > 20);
+        }
+        println!("lost after {lost_after} ops");
+        rig.hang(|it| it.host == 0);
+        assert_logs_in_time(&mut rig, disk, guest, 1..7);
+        rig.run(60);
+        rig.mend_array();
+        rig.command(0, disk, Command::Drain).unwrap();
+        assert!(rig.at_home(disk, 0..7) == 7 && rig.outlives_power_cut_and_reopen(disk, 7));
+    }
+}
+
+#[test]
+fn flushes_without_a_path_keep_the_folder_within_its_bound() {
+    for is_plain in [false, true] {
+        let mut rig = Rig::of(3);
+        let disk = if is_plain { rig.create_plain() } else { rig.create() };
+        let guest = rig.attach(0, disk);
+        let (switches, seen) = (Switches { durable_flush: true, ..Switches::default() }, rig.head(disk).epoch.number);
+        rig.command(0, disk, Command::Switch { switches, seen }).unwrap();
+        rig.write(guest, 0, 2048);
+        // A plain disk's path is lost amid a write-back.
+        rig.hang(|it| it.is_home && it.is_write);
+        rig.run(40);
+        let head = rig.head(disk);
+        rig.hang(|it| it.host == 0);
+        // That is 2.4 GiB, and D6 allows a disk 1 GiB of slack.
+        for round in 0..300 {
+            rig.write(guest, 0, 2048);
+            assert!(matches!(rig.ask(guest, Request::Flush), Reply::Written));
+            assert!(rig.array.used_bytes() < 3 << 29, "plain: {is_plain}, round: {round}");
+        }
+        assert!(rig.head(disk) == head && rig.outlives_power_cut_and_reopen(disk, 2048));
+    }
+}
+
+#[test]
+fn the_owner_and_not_its_helper_keeps_the_copy_of_a_record() {
+    let (mut rig, disk, guest) = with_guest(Rig::of(3));
+    rig.hang(|it| it.host == 0);
+    rig.kept_records.clear();
+    rig.write(guest, 1, 1);
+    rig.run(15);
+    assert_eq!(rig.kept_records, [(0, disk, rig.status(0, disk).logged.unwrap())]);
+}
+
+/// As after `umount --lazy` and a new mount.
+#[test]
+fn a_path_is_used_again_although_its_stuck_request_never_returns() {
+    let (mut rig, disk, guest) = with_guest(Rig::of(3));
+    rig.hang(|it| it.host == 0);
+    assert_logs_in_time(&mut rig, disk, guest, 1..10);
+    rig.faults.hung.clear();
+    rig.mend_array();
+    assert_logs_in_time(&mut rig, disk, guest, 10..45);
+    let before = rig.sent_bytes;
+    rig.write(guest, 1000, 1024);
+    rig.run(10);
+    assert!(rig.unlogged_blocks(0, disk) == 0 && rig.sent_bytes - before < 5 << 20);
+}
+
+#[test]
+fn few_requests_stick_to_a_path_that_hangs_for_an_hour() {
+    let (mut rig, _, guest) = with_guest(Rig::of(3));
+    rig.hang(|it| it.host == 0);
+    for _ in 0..600 {
+        rig.write(guest, 0, 256);
+        rig.run(6);
+    }
+    assert!(rig.faults.hung.len() <= 10, "{}", rig.faults.hung.len());
+}
+
+/// The array's requests for 2 minutes of guests on six hosts. Gives the share of them that helpers have made.
+fn share_of_errands(trouble: impl FnOnce(&mut Rig)) -> f64 {
+    let mut rig = Rig::of(6);
+    let disks = [(); 24].map(|()| rig.create());
+    let guests = Vec::from_iter(disks.iter().enumerate().map(|(n, disk)| rig.attach(n % 6, *disk)));
+    rig.run(5);
+    trouble(&mut rig);
+    let before = rig.array_calls;
+    for round in 0..24 {
+        guests.iter().for_each(|guest| _ = rig.submit(*guest, write_of(round * 64, 64)));
+        rig.run(5);
+    }
+    let share = rig.errands as f64 / (rig.array_calls - before) as f64;
+    println!("{} errands among {} requests", rig.errands, rig.array_calls - before);
+    share
+}
+
+#[test]
+fn an_array_that_is_slow_or_full_for_everybody_gets_few_more_requests() {
+    assert_eq!(share_of_errands(|_| ()), 0.0);
+    assert_eq!(share_of_errands(Rig::fill_array), 0.0);
+    for seconds in [3, 10] {
+        assert!(share_of_errands(|rig| rig.array_latency = Duration::from_secs(seconds)) < 0.15);
+    }
+    assert!(share_of_errands(|rig| rig.fail(io_error(), |_| true)) < 0.7);
 }

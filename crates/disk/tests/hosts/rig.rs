@@ -6,11 +6,13 @@ use blockpool_block::{
     ArrayError, ArrayOp, ArrayReply, Cell, CellMembers, DiskId, HostId, Incarnation, Member, Random, Role, SessionId,
     Store, Time, Volume, VolumeId,
 };
+use blockpool_disk::message::Question;
 use blockpool_disk::{
-    Command, CommandError, Config, DiskStatus, Disks, EtcdOp, EtcdReply, Head, Outcome, Output, Stats, Tenure, Witness,
+    Command, CommandError, Config, DiskStatus, Disks, EtcdOp, EtcdReply, Head, Message, Outcome, Output, Stats, Tenure,
+    Witness,
 };
 use blockpool_store::testing::MemoryArray;
-use blockpool_store::{Codec, Description, Home, HomeOp, Settings};
+use blockpool_store::{Codec, Description, Home, HomeOp, Position, Settings};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -38,6 +40,8 @@ pub struct Rig {
     pub left: Vec<usize>,
     /// Whether hosts keep clean blocks, as their pools would.
     pub keeps_blocks: bool,
+    /// What each host has noted on its own disk, in order.
+    pub kept_records: Vec<(usize, DiskId, Position)>,
     stores: Vec<Store>,
     run: u32,
     op_time: Duration,
@@ -48,6 +52,9 @@ pub struct Rig {
     pub finished: BTreeMap<u64, Result<Outcome, CommandError>>,
     /// Of all messages so far, as they would be encoded.
     pub sent_bytes: usize,
+    /// The requests that the array has got, and those that hosts have asked others to make.
+    pub array_calls: usize,
+    pub errands: usize,
 }
 
 pub fn incarnation(host: usize) -> Incarnation {
@@ -85,6 +92,7 @@ impl Rig {
             now: Time::default(),
             hosts: stores.iter().enumerate().map(start).collect(),
             keeps_blocks: false,
+            kept_records: Vec::new(),
             stores,
             array: MemoryArray::new(),
             array_latency: Duration::from_millis(5),
@@ -103,6 +111,8 @@ impl Rig {
             last_serial: u64::from(run - 1) << 32,
             finished: BTreeMap::new(),
             sent_bytes: 0,
+            array_calls: 0,
+            errands: 0,
         };
         rig.list_living_hosts();
         rig.run_for(Duration::from_millis(200));
@@ -197,6 +207,7 @@ impl Rig {
                 let bytes = postcard::experimental::serialized_size(&message).unwrap();
                 let (from, receiver) = (Incarnation { run: self.run, ..incarnation(host) }, to.host.0 as usize);
                 self.sent_bytes += bytes;
+                self.errands += usize::from(matches!(message, Message::Ask { question: Question::Errand(_), .. }));
                 if to.run == self.run
                     && let Some(at) = self.faults.arrival(host, receiver, bytes, self.now)
                 {
@@ -214,6 +225,10 @@ impl Rig {
             }
             Output::Compute { tag, work } => {
                 work.run();
+                self.give(host, self.now, move |disks| disks.handle_computed(tag));
+            }
+            Output::KeepRecord { tag, disk, position } => {
+                self.kept_records.push((host, disk, position));
                 self.give(host, self.now, move |disks| disks.handle_computed(tag));
             }
             Output::Left => {
@@ -255,11 +270,17 @@ impl Rig {
 
     pub fn call_array(&mut self, host: usize, tag: u64, call: Call) {
         let Some((call, failure)) = self.faults.let_through(host, tag, call) else { return };
+        self.array_calls += 1;
         self.array_busy_until = self.array_busy_until.max(self.now) + self.op_time * call.cost();
         let at = self.array_busy_until + self.array_latency;
+        let lands_in_vain = self.faults.lets_write_land(host, &call);
         match call {
             Call::Folder(op) => {
-                let result = failure.map_or_else(|| self.array.apply(op), |failure| Err(failure.of_folder()));
+                let result = match failure {
+                    None => self.array.apply(op),
+                    Some(failure) if lands_in_vain => self.array.begin(op).and(Err(failure.of_folder())),
+                    Some(failure) => Err(failure.of_folder()),
+                };
                 self.give(host, at, move |disks| disks.handle_folder(tag, result));
             }
             Call::Home(op) => {

@@ -550,6 +550,10 @@ impl<A> Site<A> {
                 let input = Input::Computed { tag };
                 self.events.push(now + COMPUTE_TIME, Event::Input { to: from, input, cost: Cost::EVENT.of(0) });
             }
+            Output::KeepRecord { tag, .. } => {
+                self.events
+                    .push(now, Event::Input { to: from, input: Input::Computed { tag }, cost: Cost::EVENT.of(0) });
+            }
             Output::CancelRead { .. } => {}
             other => self.notices.push_back(Notice::Unexpected(format!("{from:?} gave {other:?}"))),
         }
@@ -570,6 +574,7 @@ impl<A> Site<A> {
     fn send(&mut self, from: Incarnation, now: Nanos, to: Incarnation, message: Message) {
         let bytes = postcard::experimental::serialized_size(&message).expect("every message can be encoded") as u64;
         let lane = match &message {
+            Message::Disk(message) if message.is_bulk() => Lane::Bulk,
             Message::Disk(_) => Lane::Log,
             Message::Pool(message) if message.is_bulk() => Lane::Bulk,
             Message::Pool(_) => Lane::Pool,

@@ -53,6 +53,8 @@ fn of_other(bug: block::Bug) -> (Scene, &'static [Verdict]) {
         LatePieceNotCompared => (Chaos, &[]),
         ClosedSessionWrites | MarkWhileWriting | OwnFenceDoesNotWait | SilenceIsFence => (SharedMount, &[BrokenFence]),
         OldAnswerCounts | UnansweredWriteIsOver | ListedWriteIsOver | RestartIsReboot => (SharedMount, &[BrokenFence]),
+        // Trials have no files. `check/planted-bugs` plants it.
+        WriteNotSynced => (Chaos, &[]),
         VolumeKnownByName | BareMountIsArray => (Chaos, &[NeverHad]),
     }
 }

@@ -2,7 +2,7 @@
 
 use blockpool_block::{
     ArrayError, BLOCK_BYTES, Block, FileName, Fingerprint, FolderError, FolderOp, FolderResult, Map, Payload, Random,
-    Set, Volume,
+    Volume,
 };
 use blockpool_store::testing::MemoryArray;
 use blockpool_store::{HomeOp, Io, Purpose};
@@ -21,24 +21,13 @@ struct State {
     failing_share: f64,
     late: Vec<FolderOp>,
     asked: Map<(FileName, u64), Fingerprint>,
-    unflushed: Set<FileName>,
-    /// Their next flush fails.
-    lossy: Set<FileName>,
     is_home_lossy: bool,
 }
 
 impl Faulty {
     pub fn new(array: MemoryArray, seed: u64) -> Faulty {
-        let (late, asked, unflushed, lossy) = Default::default();
-        let state = State {
-            random: Random::new(seed),
-            failing_share: 0.0,
-            late,
-            asked,
-            unflushed,
-            lossy,
-            is_home_lossy: false,
-        };
+        let (late, asked) = Default::default();
+        let state = State { random: Random::new(seed), failing_share: 0.0, late, asked, is_home_lossy: false };
         Faulty { array, state: Rc::new(RefCell::new(state)) }
     }
 
@@ -51,15 +40,14 @@ impl Faulty {
         let state = &mut *self.state.borrow_mut();
         if !state.late.is_empty() {
             let index = state.random.below(state.late.len() as u64) as usize;
-            _ = self.array.apply(state.late.swap_remove(index));
+            _ = self.array.begin(state.late.swap_remove(index));
         }
     }
 
-    /// The server loses what wasn't flushed, and its clients learn of that when they flush.
+    /// The server loses what isn't durable, and the home volume's writer learns of that when it flushes.
     pub fn restart(&self) {
         let state = &mut *self.state.borrow_mut();
         self.array.power_cut(&mut state.random);
-        state.lossy.extend(state.unflushed.drain());
         state.is_home_lossy = true;
     }
 
@@ -103,18 +91,12 @@ impl Io for Faulty {
         if state.fails() {
             for part in parts {
                 match state.random.below(3) {
-                    0 => _ = self.array.apply(part),
+                    0 => _ = self.array.begin(part),
                     1 => state.late.push(part),
                     _ => {}
                 }
             }
             return Err(FolderError::Failed("planned".into()));
-        }
-        match &op {
-            FolderOp::Write { file, .. } => _ = state.unflushed.insert(file.clone()),
-            FolderOp::Flush { file, .. } if state.lossy.remove(file) => return Err(FolderError::Failed("lost".into())),
-            FolderOp::Flush { file, .. } => _ = state.unflushed.remove(file),
-            _ => {}
         }
         self.array.apply(op)
     }

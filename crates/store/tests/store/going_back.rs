@@ -47,6 +47,11 @@ struct Ticking<'a>(&'a MemoryArray, &'a dyn Fn());
 impl Io for Ticking<'_> {
     async fn folder(&self, op: FolderOp, _: Purpose) -> FolderResult {
         self.1();
+        // A write can be seen before it is durable.
+        if let FolderOp::Write { .. } = op {
+            self.0.begin(op.clone())?;
+            self.1();
+        }
         self.0.apply(op)
     }
 

@@ -6,8 +6,7 @@ use blockpool_store::planted::{BUGS, Bug, plant};
 fn test_that_finds(bug: Bug) -> fn() {
     match bug {
         Bug::OtherBytesInPlace
-        | Bug::BatchNotFlushed
-        | Bug::OutputNotFlushed
+        | Bug::WriteNotDurable
         | Bug::OldRescueStandsIn
         | Bug::TornTakenForWhole
         | Bug::DeletesWorkInProgress

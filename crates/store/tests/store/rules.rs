@@ -66,7 +66,7 @@ pub fn a_batch_doesnt_count_if_the_array_goes_back_at_any_point_of_it() {
             });
             let result = block_on(disk.writer.append(&io, &cut));
             if ops.start <= moment {
-                assert!(result.is_ok() && moment >= 3);
+                assert!(result.is_ok() && moment >= 2);
                 break;
             }
             assert!(matches!(result, Err(Error::Damaged(_))), "{result:?} at op {moment}");

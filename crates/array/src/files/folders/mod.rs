@@ -64,12 +64,12 @@ impl LocalFolders {
                 let bytes = contents::whole_blocks(*offset, payload)?;
                 contents.write(open(folder, file)?, *offset, &bytes).map(|()| FolderReply::Done)
             }
-            FolderOp::Flush { folder, file } => contents.flush(open(folder, file)?).map(|()| FolderReply::Done),
+            FolderOp::Flush { folder, file } => open(folder, file).map(|_| FolderReply::Done),
             FolderOp::Read { folder, file, bytes } | FolderOp::ReadBack { folder, file, bytes } => {
                 let bytes = contents.read(open(folder, file)?, bytes.start, contents::checked_length(bytes)?)?;
                 Ok(FolderReply::Bytes(bytes.into()))
             }
-            FolderOp::Length { folder, file } => contents.length(open(folder, file)?).map(FolderReply::Length),
+            FolderOp::Length { folder, file } => Ok(FolderReply::Length(open(folder, file)?.metadata()?.len())),
             _ => self.folders.run(&Place::new(&self.directory, Medium::Private), op),
         };
         run().map_err(folder_error)
@@ -79,10 +79,8 @@ impl LocalFolders {
 /// How the stand-in array keeps the content of files. Requests have been checked.
 pub trait LocalContents {
     fn write(&self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()>;
-    fn flush(&self, file: File) -> io::Result<()>;
     /// Gives fewer bytes only where the file ends.
     fn read(&self, file: File, offset: u64, length: usize) -> io::Result<Vec<u8>>;
-    fn length(&self, file: File) -> io::Result<u64>;
 }
 
 fn folder_error(error: io::Error) -> FolderError {

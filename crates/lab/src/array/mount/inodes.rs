@@ -70,6 +70,13 @@ impl Inode {
         self.opened.lock().expect("not poisoned").take().is_some_and(|opened| opened.elapsed() < JUST_OPENED)
     }
 
+    /// Other mounts' kernels may remember the file for hours. They get `ESTALE` for it, so they must not keep its space.
+    fn free_if_removed(&self) {
+        if self.removed_here.load(Ordering::Relaxed) && self.file.metadata().is_ok_and(|it| it.nlink() == 0) {
+            _ = File::options().write(true).truncate(true).open(self.path());
+        }
+    }
+
     pub fn check_exists(&self) -> Result<(), Errno> {
         if self.file.metadata()?.nlink() == 0 && !self.removed_here.load(Ordering::Relaxed) {
             return Err(Errno::ESTALE);
@@ -108,12 +115,13 @@ impl Inodes {
         inode.clone()
     }
 
-    pub fn forget(&self, id: INodeNo, count: u64) {
+    /// With `is_removal_final`, no power cut can bring a removed file back.
+    pub fn forget(&self, id: INodeNo, count: u64, is_removal_final: bool) {
         let mut known = self.known.lock().expect("not poisoned");
         let Some((_, lookups)) = known.get_mut(&id.0) else { return };
         *lookups = lookups.saturating_sub(count);
         if *lookups == 0 {
-            known.remove(&id.0);
+            known.remove(&id.0).filter(|_| is_removal_final).inspect(|(inode, _)| inode.free_if_removed());
         }
     }
 

@@ -182,7 +182,7 @@ impl Filesystem for Protocol {
     }
 
     fn forget(&self, _: &Request, id: INodeNo, count: u64) {
-        self.0.inodes.forget(id, count);
+        self.0.inodes.forget(id, count, self.0.server.unflushed.is_none());
     }
 
     fn getattr(&self, request: &Request, id: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
@@ -309,14 +309,16 @@ impl Filesystem for Protocol {
 
     fn write(
         &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, bytes: &[u8], _: WriteFlags,
-        _: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
+        flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
         let (length, bytes) = (bytes.len() as u32, bytes.to_vec());
         let write = move |client: &Client, file: &OpenFile| match client.check_space(&file.inode, Aspect::Content) {
             Err(full) if file.needs_space(offset, length.into()) => Err(full),
             _ => {
                 let edit = Edit::Write(offset..offset + u64::from(length));
-                Ok(client.edit(&file.inode, edit, || file.write(offset, &bytes))?)
+                client.edit(&file.inode, edit, || file.write(offset, &bytes))?;
+                // As a stable write on NFS, it takes no second request.
+                Ok(if flags.0 & libc::O_DSYNC != 0 { client.flush_file(file)? })
             }
         };
         let work = Work { command: Command::Write, length };

@@ -15,12 +15,14 @@ type Handle = (Incarnation, Folder, FileName);
 #[derive(Default)]
 pub(crate) struct Array {
     pub contents: MemoryArray,
-    handles: BTreeMap<Handle, Writes>,
+    handles: BTreeSet<Handle>,
     /// What hosts have written, which their handles go on reading once the array has gone back. Only such trials keep it.
     pub written: Option<MemoryArray>,
     has_gone_back: bool,
     /// Listings may still show these.
     just_deleted: Vec<(Folder, FileName)>,
+    /// Who first made, wrote, renamed or deleted each place.
+    changers: BTreeMap<(Folder, FileName, Change), Incarnation>,
     /// Those that have not been fenced.
     sessions: BTreeMap<SessionId, (Incarnation, Writes)>,
     last_session: u64,
@@ -33,7 +35,27 @@ enum Writes {
     Lost,
 }
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Change {
+    Create,
+    Write { offset: u64 },
+    Rename,
+    Delete,
+}
+
 impl Array {
+    /// Whether another host has made the same change before.
+    pub fn is_copy(&mut self, host: Incarnation, op: &FolderOp) -> bool {
+        let (folder, file, change) = match op {
+            FolderOp::Create { folder, file } => (folder, file, Change::Create),
+            FolderOp::Write { folder, file, offset, .. } => (folder, file, Change::Write { offset: *offset }),
+            FolderOp::Rename { folder, file, .. } => (folder, file, Change::Rename),
+            FolderOp::Delete { folder, file } => (folder, file, Change::Delete),
+            _ => return false,
+        };
+        &**file != "probe" && *self.changers.entry((*folder, file.clone(), change)).or_insert(host) != host
+    }
+
     /// `is_heard` says whether the host will get the result.
     pub fn apply(&mut self, dice: &mut Dice, host: Incarnation, op: FolderOp, is_heard: bool) -> FolderResult {
         if let (Some(written), FolderOp::Create { folder, file }) = (&self.written, &op)
@@ -42,22 +64,20 @@ impl Array {
             written.set_file(*folder, file, Some(&[]));
         }
         match &op {
-            FolderOp::Create { folder, file } => {
-                _ = self.handles.entry((host, *folder, file.clone())).or_insert(Writes::Flushed)
-            }
+            FolderOp::Create { folder, file } => _ = self.handles.insert((host, *folder, file.clone())),
             FolderOp::Write { folder, file, .. } | FolderOp::Flush { folder, file } => {
                 let handle = (host, *folder, file.clone());
-                return self.write_or_flush(handle, op, is_heard);
+                return self.write_or_flush(&handle, op, is_heard);
             }
             FolderOp::Read { folder, file, .. }
-                if self.has_gone_back && self.handles.contains_key(&(host, *folder, file.clone())) =>
+                if self.has_gone_back && self.handles.contains(&(host, *folder, file.clone())) =>
             {
                 return self.written.as_ref().unwrap_or(&self.contents).apply(op);
             }
             FolderOp::Delete { folder, file } | FolderOp::Rename { folder, file, .. } => {
                 self.just_deleted.push((*folder, file.clone()))
             }
-            FolderOp::Close { folder } => self.handles.retain(|(its, open, _), _| (*its, open) != (host, folder)),
+            FolderOp::Close { folder } => self.handles.retain(|(its, open, _)| (*its, open) != (host, folder)),
             FolderOp::ConfirmHead { .. } if dice.percent(5) => return Ok(FolderReply::Confirmed(false)),
             FolderOp::ListFiles { folder } => {
                 let Ok(FolderReply::Files(files)) = self.contents.apply(op.clone()) else {
@@ -76,21 +96,14 @@ impl Array {
     }
 
     /// Both succeed on a file that has been deleted or rolled back under an open handle.
-    fn write_or_flush(&mut self, handle: Handle, op: FolderOp, is_heard: bool) -> FolderResult {
-        let is_flush = matches!(op, FolderOp::Flush { .. });
+    ///
+    /// A write that nobody hears of needn't be durable.
+    fn write_or_flush(&mut self, handle: &Handle, op: FolderOp, is_heard: bool) -> FolderResult {
         self.written.as_ref().map(|written| written.apply(op.clone()));
-        let result = self.contents.apply(op);
-        let Some(writes) = self.handles.get_mut(&handle) else { return result };
-        match (is_flush, *writes) {
-            (false, _) => *writes = Writes::Unflushed.max(*writes),
-            (true, Writes::Lost) if is_heard => {
-                *writes = Writes::Flushed;
-                return Err(FolderError::Failed("the server has restarted".into()));
-            }
-            (true, Writes::Lost) => {}
-            (true, _) => *writes = Writes::Flushed,
+        match if is_heard { self.contents.apply(op) } else { self.contents.begin(op) } {
+            Err(FolderError::Missing) if self.handles.contains(handle) => Ok(FolderReply::Done),
+            result => result,
         }
-        result.or_else(|error| if error == FolderError::Missing { Ok(FolderReply::Done) } else { Err(error) })
     }
 
     pub fn holder_of(&self, session: SessionId) -> Option<Incarnation> {
@@ -140,7 +153,7 @@ impl Array {
     /// What was visible but not flushed may be gone.
     pub fn restart(&mut self, dice: &mut Dice) {
         self.contents.power_cut(&mut dice.0);
-        let all = self.handles.values_mut().chain(self.sessions.values_mut().map(|(_, writes)| writes));
+        let all = self.sessions.values_mut().map(|(_, writes)| writes);
         all.filter(|writes| **writes == Writes::Unflushed).for_each(|writes| *writes = Writes::Lost);
     }
 

@@ -138,6 +138,7 @@ impl World {
                 let at = self.now + self.dice.millis(0.01, 5.0);
                 self.give_at(at, id, Input::Computed { tag });
             }
+            Output::KeepRecord { tag, .. } => self.give(id, Input::Computed { tag }),
             Output::Finished { tag, result } => return self.finish(tag, Some(*result)),
             Output::Left if self.is_running(id) => {
                 self.count("host left in good order");

@@ -7,6 +7,9 @@ use blockpool_block::{ArrayOp, FolderOp, Incarnation, SessionId, Time};
 use blockpool_disk::Head;
 use blockpool_host::Input;
 
+/// A detour has hundreds of errands, and most must get through.
+const HELPER_AMBUSH_PERCENT: u64 = 3;
+
 impl World {
     pub fn keep_causing_faults(&mut self) -> Checked {
         let Some(fault) = self.dice.any(self.plan.faults.clone()).filter(|_| !self.is_calm()) else { return Ok(()) };
@@ -27,6 +30,16 @@ impl World {
                 self.soon(0.01, 30.0, move |world| world.cause(fault, victim.host.0 as usize));
             }
         }
+    }
+
+    /// Strikes a host just as it changes a folder for another.
+    pub fn ambush_helper(&mut self, helper: Incarnation) {
+        let fault = self.dice.any(self.plan.faults.clone()).filter(|_| self.dice.percent(HELPER_AMBUSH_PERCENT));
+        let Some(fault) = fault.filter(|_| !self.is_calm()) else { return };
+        if fault == Fault::Crash {
+            self.count("helper died amid an errand");
+        }
+        self.soon(0.05, 6.0, move |world| world.cause(fault, helper.host.0 as usize));
     }
 
     /// Strikes a host whose write to a shared mount hangs, and may move a disk away from it.

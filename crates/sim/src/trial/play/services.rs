@@ -4,7 +4,8 @@ use super::world::World;
 use crate::trial::model::plan::Fault;
 use crate::trial::model::verdict::Checked;
 use blockpool_block::{Cell, CellMembers, FolderError, FolderOp, FolderReply, FolderResult, Incarnation, Member, Time};
-use blockpool_disk::Message::{Heartbeat, HeartbeatReply};
+use blockpool_disk::Message::{Ask, Heartbeat, HeartbeatReply};
+use blockpool_disk::message::{Errand, Question};
 use blockpool_disk::{EtcdOp, EtcdReply};
 use blockpool_host::{Input, Message};
 use std::time::Duration;
@@ -34,6 +35,12 @@ impl World {
                 self.give(from, Input::LinkDown { peer: to });
             }
             return;
+        }
+        if let Message::Disk(Ask { question: Question::Errand(Errand::Folder(op)), .. }) = &message
+            && !op.only_looks()
+        {
+            self.count("change sent through a helper");
+            self.ambush_helper(to);
         }
         let encode = || {
             let mut wire = Vec::new();
@@ -121,7 +128,13 @@ impl World {
             None
         };
         let is_read = matches!(op, FolderOp::Read { .. });
-        let mut result = self.array.apply(&mut self.dice, host, op, is_heard);
+        if self.array.is_copy(host, &op) {
+            self.count("change landed by a second path");
+        }
+        let mut result = {
+            let is_heard = is_heard && self.is_running(host);
+            self.array.apply(&mut self.dice, host, op, is_heard)
+        };
         self.trace(|| {
             format!("{} array: {} = {:.60}", host.host.0, described.unwrap_or_default(), format!("{result:?}"))
         });

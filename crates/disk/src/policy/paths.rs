@@ -1,0 +1,150 @@
+//! Chooses the path of a request to the array: this host's own, or that of another host, its *helper*.
+//!
+//! A request that fails or waits too long is *hedged*: it is also sent through a helper. If a helper answers first, new
+//! requests take a *detour* through it until the stuck request returns. A host hedges at most twice a second, so an array
+//! that is slow for everybody gets hardly any more to do (journal/any-path-to-the-array.md).
+
+use blockpool_block::{Incarnation, Time};
+use std::time::Duration;
+
+/// A request is hedged after this long. A batch is cut within 5 s, so it is still logged within 10 s (P35).
+pub(crate) const SILENCE: Duration = Duration::from_secs(2);
+/// A host leaves this long between two hedges. An answer within it shows that the array is not slow.
+pub(crate) const HEDGE_EVERY: Duration = Duration::from_millis(500);
+/// Each hedge that loses doubles both of those, up to eight times their length.
+const MOST_DOUBLINGS: u32 = 3;
+/// A path that fails is tried again after this long, which keeps its error in the host's status.
+pub(crate) const RETRY_FAILED_AFTER: Duration = Duration::from_secs(6);
+/// A stuck request may belong to a mount that has been replaced, so a path that hangs is tried again too. Each try that
+/// sticks takes a thread, and doubles this.
+const RETRY_HUNG_AFTER: Duration = Duration::from_secs(60);
+/// On a detour, a request also goes by the own path once it has been sent through this many helpers in vain.
+const HELPERS_BEFORE_OWN: usize = 3;
+
+#[derive(Default)]
+pub(crate) struct Paths {
+    detour: Option<Detour>,
+    /// How many of the requests that have begun a detour are still stuck.
+    stuck: u32,
+    /// The last that answered first.
+    usual_helper: Option<Incarnation>,
+    /// Hedges go to each helper in turn, whichever request they are for.
+    turn: usize,
+    last_hedge_at: Option<Time>,
+    doublings: u32,
+}
+
+struct Detour {
+    since: Time,
+    until: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Path {
+    Own,
+    Through(Incarnation),
+}
+
+/// Where one request has been sent.
+pub(crate) struct Tries {
+    began: Time,
+    sent: Vec<Path>,
+    /// Those of them that have neither answered nor failed.
+    pub waiting: Vec<Path>,
+}
+
+impl Tries {
+    pub fn new(now: Time) -> Tries {
+        Tries { began: now, sent: Vec::new(), waiting: Vec::new() }
+    }
+
+    fn has_failed(&self, path: Path) -> bool {
+        self.sent.contains(&path) && !self.waiting.contains(&path)
+    }
+}
+
+impl Paths {
+    /// The end of a hang that all hosts share may reach a helper first, so a new detour doesn't count yet.
+    pub fn is_own_lost(&self, now: Time) -> bool {
+        self.detour.as_ref().is_some_and(|detour| now >= detour.since + HEDGE_EVERY)
+    }
+
+    fn detour(&self, now: Time) -> Option<&Detour> {
+        self.detour.as_ref().filter(|detour| now < detour.until)
+    }
+
+    /// The path by which the request is to go now, beside those that it waits for.
+    pub fn next(&mut self, now: Time, tries: &mut Tries, helpers: impl FnOnce() -> Vec<Incarnation>) -> Option<Path> {
+        // Once a detour's time is up, requests go both ways, so that no guest waits for the trial.
+        let is_trial = self.detour.as_ref().is_some_and(|it| tries.began >= it.until) && tries.sent == [Path::Own];
+        let is_in_doubt = now >= tries.began + SILENCE || tries.has_failed(Path::Own) || is_trial;
+        let path = match self.detour(now).is_none() && !tries.sent.contains(&Path::Own) {
+            true => Path::Own,
+            false if tries.waiting.is_empty() || is_in_doubt => self.usual(now, tries, helpers())?,
+            false => return None,
+        };
+        if !tries.sent.contains(&path) {
+            tries.sent.push(path);
+        }
+        tries.waiting.push(path);
+        Some(path)
+    }
+
+    /// A request that has nowhere else to go is no hedge, so it goes to the usual helper at once.
+    fn usual(&mut self, now: Time, tries: &Tries, helpers: Vec<Incarnation>) -> Option<Path> {
+        let usual = self.usual_helper.filter(|usual| helpers.contains(usual)).or(helpers.first().copied());
+        let Some(usual) = usual.map(Path::Through) else {
+            return (!tries.sent.contains(&Path::Own)).then_some(Path::Own);
+        };
+        let has_no_own = self.is_own_lost(now) || tries.has_failed(Path::Own) || tries.sent.is_empty();
+        if has_no_own && !tries.sent.contains(&usual) { Some(usual) } else { self.hedge(now, tries, &helpers) }
+    }
+
+    fn hedge(&mut self, now: Time, tries: &Tries, helpers: &[Incarnation]) -> Option<Path> {
+        let (waited, factor, has_own_failed) =
+            (now.since(tries.began), 1 << self.doublings, tries.has_failed(Path::Own));
+        let is_overdue = has_own_failed || tries.waiting.is_empty() || waited >= SILENCE * factor;
+        // A long wait is probably everybody's, and must not keep newer requests from their hedges.
+        let gap = (HEDGE_EVERY * factor).max(waited / 8).min(HEDGE_EVERY * (1 << MOST_DOUBLINGS));
+        if !is_overdue || self.last_hedge_at.is_some_and(|last| now < last + gap) {
+            return None;
+        }
+        let taken = if has_own_failed { &tries.sent } else { &tries.waiting };
+        let path = if !tries.sent.contains(&Path::Own) && tries.sent.len() >= helpers.len().min(HELPERS_BEFORE_OWN) {
+            Path::Own
+        } else {
+            let mut in_turn = (self.turn..self.turn + helpers.len()).map(|turn| (turn, helpers[turn % helpers.len()]));
+            let (turn, helper) = in_turn.find(|(_, helper)| !taken.contains(&Path::Through(*helper)))?;
+            self.turn = turn + 1;
+            Path::Through(helper)
+        };
+        self.last_hedge_at = Some(now);
+        Some(path)
+    }
+
+    /// This path was the first to answer the request. Says whether that begins a detour.
+    pub fn handle_answer(&mut self, now: Time, tries: &Tries, path: Path) -> bool {
+        if tries.sent.len() == 1 && now < tries.began + HEDGE_EVERY {
+            self.doublings = self.doublings.saturating_sub(1);
+        } else if tries.sent.len() > 1 && tries.sent[0] == path && now >= tries.began + SILENCE {
+            self.doublings = MOST_DOUBLINGS.min(self.doublings + 1);
+        }
+        let Path::Through(helper) = path else {
+            self.detour.take_if(|detour| tries.began >= detour.since);
+            return false;
+        };
+        self.usual_helper = Some(helper);
+        let begins = tries.sent.contains(&Path::Own) && self.detour(now).is_none();
+        if begins {
+            let until = now + RETRY_HUNG_AFTER.saturating_mul(1 << self.stuck.min(16));
+            (self.detour, self.stuck) = (Some(Detour { since: now, until }), self.stuck + 1);
+        }
+        begins
+    }
+
+    /// The request that began a detour at that time has returned.
+    pub fn handle_return(&mut self, since: Time) {
+        self.stuck -= 1;
+        self.detour.take_if(|detour| detour.since == since);
+    }
+}
