@@ -1,5 +1,7 @@
 # A host that has lost its path to the array
 
+[Any path to the array](any-path-to-the-array.md) has replaced this design.
+
 In 0.2.0 such a host's VMs could be detached and migrated, since ownership lived in etcd. Now each of those steps is a rename on the array.
 Reading the core against the old corner tests showed that `disk detach` and `disk attach --incoming` would wait for ever: both are passed to the living owner, which can't rename.
 That is just when an operator wants the VMs off that host.

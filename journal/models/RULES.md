@@ -19,7 +19,7 @@ A **log** is a position (its **mark**) and the writes above it. A host keeps one
 **S2. Reads** see only committed writes. They need a lease from every peer, as in R9. Otherwise, after the read has arrived, find the same head on the array and in etcd.
 
 **S3. Batches.** A batch holds all committed writes above the owner's mark. A checkpoint is a batch with a map. One is under way at a time, in a segment named by epoch and number.
-Never write other bytes to a place: repeat the same, or abandon the segment. After the flush, the owner raises its mark and sends it to the peers. Only a higher mark makes a log forget.
+Never write other bytes to a place: repeat the same, or abandon the segment. Any host may send a write, any number of times. Once each has been answered it is durable, and the owner raises its mark and sends it to the peers. Only a higher mark makes a log forget.
 
 **S4. Counting.** A position **counts** once every peer has acknowledged it as its mark. The base counts too. Only what counts is reported as durable.
 

@@ -105,7 +105,8 @@ impl Paths {
             (now.since(tries.began), 1 << self.doublings, tries.has_failed(Path::Own));
         let is_overdue = has_own_failed || tries.waiting.is_empty() || waited >= SILENCE * factor;
         // A long wait is probably everybody's, and must not keep newer requests from their hedges.
-        let gap = (HEDGE_EVERY * factor).max(waited / 8).min(HEDGE_EVERY * (1 << MOST_DOUBLINGS));
+        let gap =
+            (HEDGE_EVERY * factor).max(waited.saturating_sub(2 * SILENCE) / 2).min(HEDGE_EVERY * (1 << MOST_DOUBLINGS));
         if !is_overdue || self.last_hedge_at.is_some_and(|last| now < last + gap) {
             return None;
         }
