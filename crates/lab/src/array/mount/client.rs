@@ -132,7 +132,7 @@ impl Client {
         }
     }
 
-    fn unflushed(&self) -> Option<MutexGuard<'_, Unflushed>> {
+    pub fn unflushed(&self) -> Option<MutexGuard<'_, Unflushed>> {
         self.server.unflushed.as_ref().map(|unflushed| unflushed.lock().expect("not poisoned"))
     }
 

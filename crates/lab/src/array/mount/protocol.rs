@@ -182,7 +182,7 @@ impl Filesystem for Protocol {
     }
 
     fn forget(&self, _: &Request, id: INodeNo, count: u64) {
-        self.0.inodes.forget(id, count, self.0.server.unflushed.is_none());
+        self.0.inodes.forget(id, count, self.0.unflushed().is_none());
     }
 
     fn getattr(&self, request: &Request, id: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
