@@ -23,8 +23,8 @@ The first client's late write harmed nothing, even after a delete. Its late dele
 | Delete `Flush` altogether (the prototype) | Unsafe. A reopen may find a write whose writer died before the answer, or a 0.3.0 that died before its flush. So `Flush` stays for `find_end` and for unproven rescues |
 | Each stuck request asks up to eight helpers, with the payload in each repeat (the prototype) | With writes hung for all hosts, a slow link carried 528 MiB in place of 64, and a guest stalled for 6.2 s |
 | One hedge at a time, held until it ends | Not built. A file that hangs for everybody would keep every other request from its hedge |
-| **One hedge every half second for each host, to each helper in turn** | The same test passes unchanged. The gap grows for a request that has waited over 5 s |
-| That gap as a quarter of the wait; as an eighth | With four of five helpers hung, a write was logged after more than 10 s; the slow link carried 72 MiB, which is just over its limit |
+| **One hedge every half second for each host, to each helper in turn** | The same test passes unchanged. The gap doubles, up to 4 s, whenever all helpers have been tried in vain |
+| A gap that grows with each request's own wait | At a quarter of it, and with four of five helpers hung, a write was logged after more than 10 s. At less, the slow link carried 72 MiB, since the pacer kept releasing new requests |
 | The stuck request as the only probe | After a lazy unmount it may never return. So a detour also ends after a minute, and after twice as long for each request that is still stuck |
 | Trying the own path alone when a detour ends | A guest's read waited 2 s each time. It now goes both ways at once |
 | A helper closes the file after each errand (the prototype) | It costs an open for each write. Handles close after 30 idle seconds anyway, and a delete closes the deleter's |

@@ -13,6 +13,8 @@ pub(crate) const SILENCE: Duration = Duration::from_secs(2);
 pub(crate) const HEDGE_EVERY: Duration = Duration::from_millis(500);
 /// Each hedge that loses doubles both of those, up to eight times their length.
 const MOST_DOUBLINGS: u32 = 3;
+/// This is longer than any gap between hedges, so the trouble that they were for is over.
+const FORGET_HEDGES_AFTER: Duration = Duration::from_secs(5);
 /// A path that fails is tried again after this long, which keeps its error in the host's status.
 pub(crate) const RETRY_FAILED_AFTER: Duration = Duration::from_secs(6);
 /// A stuck request may belong to a mount that has been replaced, so a path that hangs is tried again too. Each try that
@@ -31,6 +33,8 @@ pub(crate) struct Paths {
     /// Hedges go to each helper in turn, whichever request they are for.
     turn: usize,
     last_hedge_at: Option<Time>,
+    /// Since a helper last answered.
+    vain_hedges: usize,
     doublings: u32,
 }
 
@@ -104,9 +108,12 @@ impl Paths {
         let (waited, factor, has_own_failed) =
             (now.since(tries.began), 1 << self.doublings, tries.has_failed(Path::Own));
         let is_overdue = has_own_failed || tries.waiting.is_empty() || waited >= SILENCE * factor;
-        // A long wait is probably everybody's, and must not keep newer requests from their hedges.
-        let gap =
-            (HEDGE_EVERY * factor).max(waited.saturating_sub(2 * SILENCE) / 2).min(HEDGE_EVERY * (1 << MOST_DOUBLINGS));
+        if self.last_hedge_at.is_some_and(|last| now > last + FORGET_HEDGES_AFTER) {
+            self.vain_hedges = 0;
+        }
+        // Once every helper has been tried in vain, the trouble is probably everybody's.
+        let laps = u32::try_from(self.vain_hedges / helpers.len()).unwrap_or(u32::MAX);
+        let gap = HEDGE_EVERY * (1 << laps.clamp(self.doublings, MOST_DOUBLINGS));
         if !is_overdue || self.last_hedge_at.is_some_and(|last| now < last + gap) {
             return None;
         }
@@ -119,7 +126,7 @@ impl Paths {
             self.turn = turn + 1;
             Path::Through(helper)
         };
-        self.last_hedge_at = Some(now);
+        (self.last_hedge_at, self.vain_hedges) = (Some(now), self.vain_hedges + 1);
         Some(path)
     }
 
@@ -134,7 +141,7 @@ impl Paths {
             self.detour.take_if(|detour| tries.began >= detour.since);
             return false;
         };
-        self.usual_helper = Some(helper);
+        (self.usual_helper, self.vain_hedges) = (Some(helper), 0);
         let begins = tries.sent.contains(&Path::Own) && self.detour(now).is_none();
         if begins {
             let until = now + RETRY_HUNG_AFTER.saturating_mul(1 << self.stuck.min(16));
