@@ -318,7 +318,10 @@ impl Filesystem for Protocol {
                 let edit = Edit::Write(offset..offset + u64::from(length));
                 client.edit(&file.inode, edit, || file.write(offset, &bytes))?;
                 // As a stable write on NFS, it takes no second request.
-                Ok(if flags.0 & libc::O_DSYNC != 0 { client.flush_file(file)? })
+                if flags.0 & libc::O_DSYNC != 0 {
+                    client.flush_file(file)?;
+                }
+                Ok(())
             }
         };
         let work = Work { command: Command::Write, length };
