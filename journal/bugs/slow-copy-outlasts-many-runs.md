@@ -4,5 +4,16 @@
 
 **Cause.** The only sign that an epoch has written is a file, and a copy that lacks it looks like a sound snapshot of an epoch that has not.
 
-**Open.** Keeping every such file would let folders grow for ever. The whole fix turns the sign round: a file that is there only until the epoch's first record, so that a copy with neither is refused.
-That needs a new format of heads, and one more create at each takeover, which must also work on a full array. It was not built.
+**Fix.** The sign is turned round. A taker makes `EPOCH.begun` before it renames the head to an open one, and the owner deletes that with the epoch's first record. A copy of an `h3-` head with neither is refused.
+
+| Option | Against |
+|---|---|
+| Keep every `.epoch` file | Folders grow for ever |
+| Make the file after the rename | A sound snapshot from between the two is refused. With 4,000 desktops that start, some disk often is in that state |
+| Make the takeover depend on the file | A full array, or one whose files hang, would stop failovers |
+| A head bit that says whether the file was made | Where it wasn't, the bug stays |
+| **Wait half a second for it, beside the copying of the log, and try again every 10 s** | A snapshot of an array that takes no new file needs `--allow-older` for disks that are open and have logged nothing |
+
+**Cost.** Two ops for each open epoch. The 16 remembered `.epoch` files are one again.
+
+**Test.** The script of this name, which fails at 413b4366.

@@ -23,6 +23,9 @@ use std::collections::VecDeque;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Records {
     NoneYet,
+    /// No file says whether it has had any. That is as in an epoch of 0.3.0 that has had none, or in a copy that was so
+    /// slow that all of the epoch's files had gone.
+    NoSign,
     Newest(Position),
     /// It has had some. They are replaced all the time, so a copy that is made file by file may get none.
     Lost,
@@ -34,7 +37,8 @@ pub async fn find_records(io: &impl Io, end: &View, epoch: Epoch) -> Result<Reco
     Ok(match records.filter(|at| at.epoch == epoch).max() {
         Some(newest) => Records::Newest(newest),
         None if listed.contains(&File::Epoch(epoch)) => Records::Lost,
-        None => Records::NoneYet,
+        None if listed.contains(&File::Begun(epoch)) => Records::NoneYet,
+        None => Records::NoSign,
     })
 }
 
@@ -46,7 +50,7 @@ pub async fn has_holder_stopped(io: &impl Io, end: &View) -> Result<bool> {
         File::Numbered(file) => file.epoch == epoch && is_of_last_rescue(file),
         File::Header(at) => at.epoch == epoch && is_of_last_rescue(FileId::of(at)),
         File::Record(at) => at.epoch == epoch && at.is_rescue(),
-        File::Epoch(_) => false,
+        File::Epoch(_) | File::Begun(_) => false,
     }))
 }
 

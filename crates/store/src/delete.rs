@@ -9,10 +9,8 @@ use crate::io::{Io, Purpose};
 use crate::position::{Epoch, Position};
 use crate::view::View;
 use blockpool_block::{DiskId, Folder, FolderOp};
+use futures::future::join;
 use std::collections::BTreeSet;
-
-/// So many may write and end while one folder is being copied. Each leaves an empty file.
-const REMEMBERED_EPOCHS: usize = 16;
 
 /// Records a position that counts outside its segment (D3), and deletes the record that it `replaces`.
 ///
@@ -34,10 +32,17 @@ pub fn recorded_by(op: &FolderOp) -> Option<(DiskId, Position)> {
     (!position.is_rescue()).then_some((*disk, position))
 }
 
-/// Notes that the epoch has had a record, after its first. Unlike a record, this file keeps its name and outlasts the
-/// epoch, so even a slow copy of the folder gets it.
+/// Notes that the epoch has had no record. It comes before the rename that opens the epoch, so that a copy of one instant
+/// has it. A copy that has neither this nor a record was overtaken.
+pub async fn begin_epoch(io: &impl Io, disk: DiskId, epoch: Epoch) -> Result<()> {
+    Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover }.create(File::Begun(epoch)).await
+}
+
+/// Notes that the epoch has had a record, after its first.
 pub async fn record_epoch(io: &impl Io, disk: DiskId, epoch: Epoch) -> Result<()> {
-    Files { io, folder: Folder::Disk(disk), purpose: Purpose::Logging }.create(File::Epoch(epoch)).await
+    let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Logging };
+    let (made, deleted) = join(files.create(File::Epoch(epoch)), files.delete(File::Begun(epoch))).await;
+    made.and(deleted)
 }
 
 /// S11, for the owner of `epoch` once its rename has landed. Gives the number of files deleted.
@@ -56,9 +61,8 @@ pub async fn delete_unneeded(io: &impl Io, epoch: Epoch, counted: &View) -> Resu
     let is_earlier = |other: Epoch| other.number < epoch.number || planted!(DeletesLaterEpochs);
     let record = |file: &File| if let File::Record(position) = file { Some(*position) } else { None };
     let newest_record = listed.iter().filter_map(record).filter(|record| record.epoch == epoch).max();
-    // A slow copy may have taken an earlier head, and miss that epoch's records. Only this file then shows that.
-    let recorded = listed.iter().rev().filter(|file| matches!(file, File::Epoch(other) if is_earlier(*other)));
-    let last_recorded = Vec::from_iter(recorded.take(REMEMBERED_EPOCHS));
+    // It shows that an earlier head is an old copy, until this epoch has such a file.
+    let last_recorded = listed.iter().rfind(|file| matches!(file, File::Epoch(other) if is_earlier(*other)));
     let is_in_use = |other| needed.files.iter().any(|file| matches!(file, File::Numbered(it) if it.epoch == other));
     let may_go = |file: &&File| match **file {
         // A reset must leave no copies of what it has discarded.
@@ -69,7 +73,8 @@ pub async fn delete_unneeded(io: &impl Io, epoch: Epoch, counted: &View) -> Resu
         File::Header(position) if position.epoch == epoch => position < counted.position(),
         File::Record(position) if position.epoch == epoch => Some(position) < newest_record,
         File::Numbered(file) => is_earlier(file.epoch),
-        File::Epoch(other) => is_earlier(other) && !last_recorded.contains(file) && !is_in_use(other),
+        File::Epoch(other) => is_earlier(other) && last_recorded != Some(file) && !is_in_use(other),
+        File::Begun(other) => is_earlier(other),
         File::Header(position) | File::Record(position) => is_earlier(position.epoch),
     };
     let is_unneeded = |file: &&File| !needed.contains(file) && may_go(file);
@@ -86,7 +91,7 @@ pub async fn delete_unneeded(io: &impl Io, epoch: Epoch, counted: &View) -> Resu
         false => batch::confirm(files, counted.position(), is_own).await,
     };
     let doom = async |file| match file {
-        File::Record(_) => Ok(file.name()),
+        File::Record(_) | File::Begun(_) => Ok(file.name()),
         _ => files.doom(file).await,
     };
     confirm().await?;

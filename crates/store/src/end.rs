@@ -37,6 +37,8 @@ pub async fn latest_epoch(io: &impl Io, disk: DiskId) -> Result<Option<Epoch>> {
         File::Numbered(file) => unless_rescued(file),
         File::Header(position) | File::Record(position) => unless_rescued(FileId::of(position)),
         File::Epoch(epoch) => Some(epoch),
+        // It is made before the rename.
+        File::Begun(_) => None,
     };
     Ok(listed.into_iter().filter_map(writer).max())
 }
@@ -72,7 +74,11 @@ pub async fn all_files(io: &impl Io, disk: DiskId) -> Result<Vec<FileName>> {
 }
 
 fn with_content(listed: BTreeSet<File>) -> Vec<FileName> {
-    listed.into_iter().filter(|file| !matches!(file, File::Record(_) | File::Epoch(_))).map(File::name).collect()
+    listed
+        .into_iter()
+        .filter(|file| !matches!(file, File::Record(_) | File::Epoch(_) | File::Begun(_)))
+        .map(File::name)
+        .collect()
 }
 
 /// A whole rescue file of the head's epoch, or else that epoch's last whole batch, or else the base. If damage hides

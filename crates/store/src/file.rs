@@ -67,6 +67,8 @@ pub(crate) enum File {
     Record(Position),
     /// It is empty, and says that this epoch was the head's, and that a folder without a record of it lacks something.
     Epoch(Epoch),
+    /// It is empty, and says that this epoch has had no record yet. A slow copy that misses files can't gain it.
+    Begun(Epoch),
 }
 
 impl File {
@@ -77,6 +79,7 @@ impl File {
             File::Header(position) => format!("{}.header", hex(position)).into(),
             File::Record(position) => format!("{}.counted", hex(position)).into(),
             File::Epoch(epoch) => format!("{:08x}-{:016x}.epoch", epoch.number, epoch.nonce).into(),
+            File::Begun(epoch) => format!("{:08x}-{:016x}.begun", epoch.number, epoch.nonce).into(),
         }
     }
 
@@ -96,6 +99,7 @@ impl File {
             "header" => File::Header(position()?),
             "counted" => File::Record(position()?),
             "epoch" => File::Epoch(parse_epoch(stem)?),
+            "begun" => File::Begun(parse_epoch(stem)?),
             _ => File::Numbered(FileId::parse(stem, suffix)?),
         };
         (*file.name() == *name).then_some(file)

@@ -63,7 +63,7 @@ pub use check::{Report, check, check_in_use, count_unreadable, has_its_files, is
 pub use codec::Codec;
 pub use counted::{Records, find_records, has_holder_stopped, open_counted};
 pub use cut::Cut;
-pub use delete::{delete_unneeded, record, record_epoch, recorded_by, undo_deletes};
+pub use delete::{begin_epoch, delete_unneeded, record, record_epoch, recorded_by, undo_deletes};
 pub use description::{Change, Description, Home};
 pub use end::{End, all_files, find_end, lacks, latest_epoch, proof_of};
 pub use error::{Error, Result};

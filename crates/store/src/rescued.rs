@@ -148,7 +148,7 @@ fn rescue_files(listed: &BTreeSet<File>, epoch: Epoch) -> impl DoubleEndedIterat
     listed.iter().copied().filter(move |file| match *file {
         File::Numbered(file) => is_rescue_of(file, epoch),
         File::Header(position) => is_rescue_of(FileId::of(position), epoch),
-        File::Record(_) | File::Epoch(_) => false,
+        File::Record(_) | File::Epoch(_) | File::Begun(_) => false,
     })
 }
 

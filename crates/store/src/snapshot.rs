@@ -50,7 +50,7 @@ impl Snapshot {
         match file {
             File::Numbered(file) => (file.epoch, file.number) < (self.position.epoch, self.files_below),
             File::Header(position) => position == self.position,
-            File::Record(_) | File::Epoch(_) => false,
+            File::Record(_) | File::Epoch(_) | File::Begun(_) => false,
         }
     }
 }

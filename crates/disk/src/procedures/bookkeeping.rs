@@ -11,14 +11,32 @@ use std::time::Duration;
 /// A batch comes 5 s after its first write, and the loss of a write that is 10 s old must be noticed (P30).
 const RECORD_WITHIN: Duration = Duration::from_secs(4);
 
+/// A failover doesn't wait longer than this for a folder that takes no new file.
+const BEGIN_WITHIN: Duration = Duration::from_millis(500);
+/// Only a copy of the folder needs that file, and thousands of disks may lack it on a full array.
+const BEGIN_AGAIN_AFTER: Duration = Duration::from_secs(10);
+
+/// For the taker of an open head, before its rename. Without this file, a copy of the folder is refused until the epoch
+/// has a record.
+pub(crate) async fn begin(disk: &Disk, epoch: Epoch) -> bool {
+    let array = Array::of(disk);
+    matches!(disk.io.within(BEGIN_WITHIN, blockpool_store::begin_epoch(&array, disk.id(), epoch)).await, Some(Ok(())))
+}
+
 fn marks(state: &State) -> Option<&Marks> {
     state.serving()?.marks.as_ref()
 }
 
 pub(crate) async fn record(disk: Disk, epoch: Epoch) {
     let (mut replaces, mut backoff, mut shown) = (None, Backoff::default(), None);
+    let is_due =
+        |state: &mut State| marks(state).filter(|marks| marks.recorded() < marks.counted().position()).map(drop);
+    let mut is_begun = disk.state().owner_of(epoch).is_none_or(|owner| owner.is_begun);
+    while !is_begun && disk.io.within(BEGIN_AGAIN_AFTER, disk.until(is_due)).await.is_none() {
+        is_begun = begin(&disk, epoch).await;
+    }
     loop {
-        disk.until(|state| marks(state).filter(|marks| marks.recorded() < marks.counted().position()).map(drop)).await;
+        disk.until(is_due).await;
         disk.io.within(RECORD_WITHIN, disk.until(|state| (state.waiters > 0).then_some(()))).await;
         let counted = disk.until(|state| Some(marks(state)?.counted().clone())).await;
         let note = || {

@@ -2,7 +2,7 @@
 
 use super::inherit::{Inheritance, ask_for_rescue, inherit_confirmed, while_telling_holders};
 use super::witness::{look, read_head, witness};
-use super::{array, detour, home, logging, probe, reopen, reservation};
+use super::{array, bookkeeping, detour, home, logging, probe, reopen, reservation};
 use crate::interface::command::{CommandError, Trouble};
 use crate::interface::head::{Head, HeadFormat, Switches, Tenure, VmMarks};
 use crate::interface::message::Message;
@@ -15,6 +15,7 @@ use crate::state::stream::Stream;
 use crate::state::watch::NOTICE;
 use blockpool_block::{AttachmentChange, Attachments, FolderOp, Incarnation, SessionId, Standing, TICK};
 use blockpool_store::Epoch;
+use futures::future::join;
 
 /// What the next head is to say.
 struct Plan {
@@ -85,7 +86,9 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
             disk.state().carry_doubts(head.epoch, next.epoch);
         }
         if next.owner().is_some() {
-            copy(disk, &head, &next, log).await?;
+            let (copied, is_begun) = join(copy(disk, &head, &next, log), bookkeeping::begin(disk, next.epoch)).await;
+            disk.change(|state| state.owner_of(next.epoch).map(|owner| owner.is_begun = is_begun));
+            copied?;
         }
         Ok::<Head, CommandError>(next)
     });

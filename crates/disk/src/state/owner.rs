@@ -40,6 +40,8 @@ pub(crate) struct Owner {
     pub upkeep: Upkeep,
     /// Other disks need the room that its garbage takes. A disk that logs finds that out by itself (D6).
     pub owes_room: bool,
+    /// The folder has had the file that says that this epoch has no record yet.
+    pub is_begun: bool,
     /// The checkpoint for which S11 has last been carried out.
     pub swept: Option<Position>,
     /// The content of blocks that the log lacks and that writes cover in part.
@@ -102,6 +104,7 @@ impl Owner {
             has_stray_change: false,
             upkeep: Upkeep::Idle(None),
             owes_room: false,
+            is_begun: false,
             swept: None,
             bases: BTreeMap::new(),
             forecast: Forecast::default(),

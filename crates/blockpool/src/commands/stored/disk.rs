@@ -167,14 +167,15 @@ async fn open_folder(
     let is_head_old = written_in?.is_some_and(|it| it.number > head.epoch.number)
         || witness.as_ref().is_some_and(|it| it.head.supersedes(head.epoch));
     let (cache, drained, mut doubted) = (page_cache(), witness.and_then(|witness| witness.drained), None);
+    let terms = Terms { reach, tolerance, is_copy: matches!(storage, Storage::Backup(_)) };
     let (view, lack) = loop {
         ensure!(
             head.tenure != Tenure::Deleted || tolerance.allows_older,
             "it has been deleted or released; to take what is left of it, add --allow-older"
         );
-        let mut found = find_state(&storage, &cache, id, &head, drained, reach, tolerance).await;
+        let mut found = find_state(&storage, &cache, id, &head, drained, terms).await;
         if tolerance.allows_older && matches!(found, Err(store::Error::Array(_))) {
-            found = find_state(&Salvage(&storage), &cache, id, &head, drained, reach, tolerance).await;
+            found = find_state(&Salvage(&storage), &cache, id, &head, drained, terms).await;
         }
         // An owner may have gone on, and deleted what was just found. Damage looks the same twice.
         let finding = Some((head.epoch, found.as_ref().map(|(_, lack)| *lack).map_err(Clone::clone)));
@@ -201,6 +202,14 @@ async fn open_folder(
     Ok(StoredDisk { storage, description, switches, is_overlaid, content: Content::Folder(head.into(), view) })
 }
 
+#[derive(Clone, Copy)]
+struct Terms {
+    reach: Reach,
+    tolerance: Tolerance,
+    /// The folder was named by `--from`, so it may have been copied file by file.
+    is_copy: bool,
+}
+
 /// What shows that a folder has had more than it has.
 #[derive(Clone, Copy, PartialEq)]
 enum Lack {
@@ -217,8 +226,7 @@ async fn find_state(
     id: DiskId,
     head: &Head,
     witnessed: Option<Position>,
-    reach: Reach,
-    tolerance: Tolerance,
+    Terms { reach, tolerance, is_copy }: Terms,
 ) -> store::Result<(View, Option<Lack>)> {
     let End { view: end, lost, .. } = store::find_end(io, cache, id, head.epoch, head.base, witnessed).await?;
     let is_rescued = end.position() > head.base && end.position().is_rescue();
@@ -232,15 +240,20 @@ async fn find_state(
             return Ok((extended, None));
         }
     }
-    let counted = match store::find_records(io, &end, head.epoch).await? {
+    let records = match store::find_records(io, &end, head.epoch).await? {
+        // A command on the array itself reads the head again instead. A lone owner makes no records (S15).
+        Records::NoSign if is_copy && head.format == HeadFormat::Third && !head.is_alone => Records::Lost,
+        records => records,
+    };
+    let counted = match records {
         // A closed disk's checkpoint counts only by becoming the next base (S14).
         _ if head.tenure == Tenure::Closed => head.base,
         Records::Newest(position) => position,
-        Records::NoneYet if head.format == HeadFormat::First && end.position() > head.base => {
+        Records::NoSign if head.format == HeadFormat::First && end.position() > head.base => {
             let is_last = end.is_before_any_sweep(io, Settings::default()).await?;
             return Ok((end, (!is_last).then_some(Lack::MaybeRecords)));
         }
-        Records::NoneYet => head.base,
+        Records::NoneYet | Records::NoSign => head.base,
         Records::Lost if is_rescued => return Ok((end, None)),
         Records::Lost => return Ok((end, Some(Lack::Records))),
     };
