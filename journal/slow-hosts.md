@@ -50,3 +50,8 @@ hangs too, and ends the suspicion. Of 60 cold reads none now takes over 0.5 s.
 - A cluster of two hosts, which has nothing to compare with.
 - A slow peer that is the only one outside the owner's failure domain. It is reported and kept.
 - The host without the array still takes itself for the home of its share of the pages, and its own guests wait for those.
+
+## A lossy owner again
+
+By 0.3.0 nothing made a lossy owner stay, and its test passed narrowly. A takeover that was one round trip longer gave 12 changes of peers in 300 s, where 10 are allowed.
+Now an asker that has blamed all of at least two other hosts within two minutes takes further stalls for its own. Steady lateness still counts.
