@@ -39,6 +39,20 @@ impl Message {
 }
 
 /// The first level that can read this message of the log, with all that is nested in it.
-fn level_of(_message: &blockpool_disk::Message) -> u32 {
-    Release::FIRST_LEVEL
+fn level_of(message: &blockpool_disk::Message) -> u32 {
+    use blockpool_disk::Message as Log;
+    match message {
+        Log::Append(..)
+        | Log::Mark { .. }
+        | Log::Held(..)
+        | Log::Heartbeat(..)
+        | Log::HeartbeatReply(..)
+        | Log::Ask { .. }
+        | Log::Answer { .. }
+        | Log::Taking(..)
+        | Log::Rescue(..)
+        | Log::Head { .. }
+        | Log::Probe
+        | Log::ProbeReply { .. } => Release::FIRST_LEVEL,
+    }
 }

@@ -31,3 +31,21 @@ pub fn log(text: &str) {
 pub fn logged(outcome: Result<()>) -> Result<()> {
     outcome.inspect_err(|error| log(&format!("{error:#}")))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+    use std::os::fd::AsRawFd;
+
+    #[test]
+    fn a_program_that_was_replaced_starts_its_successor() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, new) = (folder.path().join("blockpool"), folder.path().join("new"));
+        let old = fs::File::create(&path).unwrap();
+        fs::write(&new, "new").and_then(|()| fs::rename(new, path)).unwrap();
+        let running = fs::read_link(format!("/proc/self/fd/{}", old.as_raw_fd())).unwrap();
+        assert!(!running.exists());
+        assert_eq!(fs::read(installed_program(running)).unwrap(), b"new");
+    }
+}

@@ -159,7 +159,7 @@ fn the_new_programs_refuse_an_old_etcd_and_an_old_array_and_name_the_step() {
     let [array, _] = everything(&cluster);
     commands[1..].iter().for_each(|command| assert!(cluster.fails(command).contains("`blockpool upgrade`")));
     assert_eq!(everything(&cluster)[0].lines().skip(1).find(|line| !array.contains(line)), None);
-    assert!(Cluster::start().fails("upgrade").contains("stand-in"));
+    assert!(Cluster::start().ok("upgrade").contains("already"));
 }
 
 #[test]
