@@ -264,7 +264,7 @@ impl Machines {
 
     pub fn keep_what_was_answered(&self, cut_the_arrays_power: impl FnOnce()) {
         let (disk, removed) = (self.new_disk(), self.new_disk());
-        self.run(1, [create(disk, "a"), write(disk, "a", 0, 1), flush(disk, "a"), swap(disk, 0, 1)]);
+        self.run(1, [create(disk, "a"), write(disk, "a", 0, 1), swap(disk, 0, 1)]);
         self.run(1, [create(disk, "b"), KeepGivenUp { disk, file: "a".into() }]);
         self.run(1, [RemoveFolder { folder: Folder::Disk(removed) }]);
         cut_the_arrays_power();

@@ -54,7 +54,7 @@ fn the_stand_in_keeps_the_contract_and_what_it_has_answered() {
 }
 
 #[test]
-fn a_crash_of_the_stand_in_tears_what_was_not_flushed_and_generated_blocks_take_no_space() {
+fn a_crash_of_the_stand_in_keeps_each_answered_write_and_generated_blocks_take_no_space() {
     const BYTES: u64 = 1 << 20;
     let (cluster, machines) = start_with(Backend::StandIn, &["--volatile-cache", "--store-patterns"]);
     let (disk, mut content) = (machines.new_disk(), vec![0; BYTES as usize]);
@@ -63,16 +63,11 @@ fn a_crash_of_the_stand_in_tears_what_was_not_flushed_and_generated_blocks_take_
         let payload = vec![Payload::Bytes(content.clone().into())];
         FolderOp::Write { folder: Folder::Disk(disk), file: "a".into(), offset, payload }
     };
-    machines.run(0, [create(disk, "a"), write_at(0), flush(disk, "a"), write_at(BYTES)]);
+    machines.run(0, [create(disk, "a"), write_at(0), write_at(BYTES)]);
     assert!(machines.ask(1, read(disk, "a", 1..3 * BYTES)) == bytes(&content.repeat(2)[1..]));
 
     cluster.restart(Node::Array).unwrap();
-    let Ok(FolderReply::Bytes(found)) = machines.ask(2, read(disk, "a", 0..2 * BYTES)) else {
-        panic!("it is unreadable")
-    };
-    let (flushed, torn) = found.split_at(BYTES as usize);
-    let kept = torn.chunks(4096).zip(content.chunks(4096)).filter(|(found, written)| found == written).count();
-    assert!(flushed == content && (1..200).contains(&kept), "{kept} of 256 unflushed blocks are left");
+    assert!(machines.ask(2, read(disk, "a", 0..2 * BYTES)) == bytes(&content.repeat(2)));
     let file = cluster.volumes_dir().join(path_of_folder(Folder::Disk(disk))).join("a");
     assert!(file.metadata().unwrap().blocks() * 512 < BYTES);
 }
@@ -125,7 +120,7 @@ fn the_store_outlasts_power_cuts_of_the_slow_mount() {
 }
 
 #[test]
-fn a_flush_fails_for_a_write_that_was_lost_with_an_earlier_mount() {
+fn two_machines_write_one_file_in_turn_and_a_power_cut_loses_none_of_it() {
     if !Ability::Fuse.is_here_or_skip() {
         return;
     }
@@ -133,11 +128,8 @@ fn a_flush_fails_for_a_write_that_was_lost_with_an_earlier_mount() {
     let disk = machines.new_disk();
     machines.run(0, [create(disk, "a"), write(disk, "a", 0, 1)]);
     cluster.cut_mounts_power(Loss::default()).unwrap();
-    assert_eq!(machines.ask(0, read_back(disk, "a", 0..1)), bytes(&[]));
-    machines.run(0, [write(disk, "a", 1, 2)]);
-    assert!(matches!(machines.ask(0, flush(disk, "a")), Err(FolderError::Failed(_))));
-
-    machines.run(0, [write(disk, "a", 0, 1), write(disk, "a", 1, 2), flush(disk, "a")]);
+    assert_eq!(machines.ask(0, read_back(disk, "a", 0..1)), bytes(&[1]));
+    machines.run(2, [write(disk, "a", 1, 2)]);
     cluster.cut_mounts_power(Loss::default()).unwrap();
     assert_eq!(machines.ask(1, read(disk, "a", 4095..4097)), bytes(&[1, 2]));
 }
