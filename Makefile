@@ -43,12 +43,13 @@ mkdir -p $(TARGET)/$(1) && git archive $(2) | tar -x -C $(TARGET)/$(1)
 cd $(TARGET)/$(1) && cargo build --release --target-dir target $(3)
 endef
 
-# Some of the scripts that CI leaves out upgrade a site of 0.2.0 or of the preview.
+# Some of the scripts that CI leaves out upgrade a site of 0.2.0, of the preview or of 0.3.0.
 check-libvirt check-more: export BLOCKPOOL_OLD = $(TARGET)/0.2.0/target/release
 check-libvirt check-more: export BLOCKPOOL_PREVIEW = $(TARGET)/preview/target/release
 earlier-releases:
 	$(call build-earlier,0.2.0,d766f73,-p blockpool)
 	$(call build-earlier,preview,f518cb3a,-p blockpool -p blockpool-lab)
+	scripts/build-releases 0.3.0
 
 # Migrations, saves and restores under real libvirt and QEMU: see docs/libvirt.md. Needs root.
 check-libvirt: build guest earlier-releases
