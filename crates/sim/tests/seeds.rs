@@ -81,22 +81,6 @@ fn a_forwarded_read_goes_on_soon_after_a_pause_without_etcd() {
 /// A known issue.
 #[test]
 #[ignore = "a seed may play differently after any change to the core"]
-#[should_panic(expected = "DurableLost")]
-fn a_reopen_takes_no_batch_that_only_an_old_handle_shows_whole() {
-    must_pass(93005101);
-}
-
-/// A known issue.
-#[test]
-#[ignore = "a seed may play differently after any change to the core"]
-#[should_panic(expected = "DurableLost")]
-fn a_folder_that_has_gone_back_has_each_later_durable_write() {
-    [94009801, 94016381, 94017121].into_iter().for_each(must_pass);
-}
-
-/// A known issue.
-#[test]
-#[ignore = "a seed may play differently after any change to the core"]
 #[should_panic(expected = "waiting for hosts to leave")]
 fn hosts_leave_after_all_holders_have_died() {
     must_pass(94005364);

@@ -4,6 +4,7 @@ mod echo;
 
 pub(crate) use echo::Echo;
 
+use crate::afresh::Afresh;
 use crate::blocks;
 use crate::error::{Error, Result, unless_damaged};
 use crate::extent::Extent;
@@ -156,7 +157,7 @@ impl Batch {
 
     /// Whether all the blocks that lie between its headers are there.
     pub async fn is_whole(&self, files: Files<'_, impl Io>) -> Result<bool> {
-        let read = blocks::read(files, None, &self.extents).await;
+        let read = blocks::read(files.through(&Afresh(files.io)), None, &self.extents).await;
         Ok(unless_damaged(read.into_iter().try_for_each(|(_, block)| block.map(drop)))?.is_some())
     }
 

@@ -1,5 +1,6 @@
 //! Reading and verifying all that a view needs.
 
+use crate::afresh::Afresh;
 use crate::batch::{Batch, Side, are_there};
 use crate::blocks::{self, HOME_BLOCKS};
 use crate::error::{Result, unless_damaged};
@@ -114,7 +115,8 @@ pub async fn count_unreadable(io: &impl Io, view: &View) -> Result<u64> {
 
 /// Whether the files that the view needs have their lengths. Of each segment since its checkpoint, one block is read.
 pub async fn has_its_files(io: &impl Io, view: &View) -> bool {
-    let files = view.files(io, Purpose::Upkeep);
+    let afresh = Afresh(io);
+    let files = view.files(&afresh, Purpose::Upkeep);
     let (map, mut furthest) = (tail_of(view), BTreeMap::new());
     let mut scan = map.scan(0..view.description().blocks());
     while let Some(located) = scan.next(files).await {
@@ -151,6 +153,8 @@ pub async fn is_tail_sound(io: &impl Io, view: &View) -> bool {
 
 /// Whether these sources of the view's map can be read, and all the blocks that they have in segments.
 pub(crate) async fn are_sound(files: Files<'_, impl Io>, view: &View, sources: Vec<Source>) -> bool {
+    let afresh = Afresh(files.io);
+    let files = files.through(&afresh);
     let map = Map { sources, cache: PageCache::new(0) };
     let mut scan = map.scan(0..view.description().blocks());
     while let Some(mut located) = scan.next(files).await {
@@ -243,6 +247,8 @@ async fn check_one<F: Future<Output = Option<View>>>(
     sound: Option<&View>,
     latest: impl Fn() -> F,
 ) -> Report {
+    let afresh = Afresh(files.io);
+    let files = files.through(&afresh);
     let mut sound = sound.map(|it| Sound { scan: it.0.map.scan(0..it.description().blocks()), ahead: VecDeque::new() });
     let mut report = Report::default();
     for position in &view.0.trail {

@@ -26,7 +26,7 @@ pub(crate) fn side_by_side<F: Future>(work: impl IntoIterator<Item = F>) -> impl
 /// Which file a read must reach.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Freshness {
-    /// Any that has had the name. Since all that is read is checked, this is the usual one.
+    /// Any that has had the name. It serves and copies what is checked anyway, and proves nothing about the folder.
     Any,
     /// The one that the array has under that name now (D2).
     Current,
@@ -45,6 +45,13 @@ impl<I> Clone for Files<'_, I> {
 }
 
 impl<I> Copy for Files<'_, I> {}
+
+impl<I> Files<'_, I> {
+    /// The same folder, through another view of the array.
+    pub fn through<J>(self, io: &J) -> Files<'_, J> {
+        Files { io, folder: self.folder, purpose: self.purpose }
+    }
+}
 
 impl<I: Io> Files<'_, I> {
     async fn ask(self, name: FileName, op: impl FnOnce(Folder, FileName) -> FolderOp) -> Result<FolderReply> {

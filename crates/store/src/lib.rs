@@ -19,6 +19,7 @@ macro_rules! planted {
     }};
 }
 
+mod afresh;
 mod batch;
 mod blocks;
 mod changes;

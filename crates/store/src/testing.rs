@@ -271,6 +271,13 @@ impl MemoryArray {
         files.chain(volumes.values_mut()).for_each(|blocks| blocks.cut_power(random));
     }
 
+    /// Makes all that has been written durable.
+    pub fn flush_all(&self) {
+        let State { folders, volumes, .. } = &mut *self.state();
+        let files = folders.values_mut().flat_map(|folder| folder.files.values_mut());
+        files.chain(volumes.values_mut()).for_each(Blocks::flush);
+    }
+
     /// A copy of this instant that goes its own way.
     pub fn fork(&self) -> MemoryArray {
         MemoryArray(Arc::new(Mutex::new(self.state().clone())))

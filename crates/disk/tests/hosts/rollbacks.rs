@@ -2,10 +2,10 @@
 
 use crate::guests::{Client, block, read_of};
 use crate::rig::{Rig, volume_of};
-use blockpool_block::{ArrayError, BLOCK_BYTES, DiskId};
-use blockpool_disk::{Command, Reply, Request, Trouble};
-use blockpool_store::HomeOp;
+use blockpool_block::{ArrayError, BLOCK_BYTES, DiskId, FolderOp, Volume};
+use blockpool_disk::{Command, Outcome, Reply, Request, Trouble};
 use blockpool_store::testing::MemoryArray;
+use blockpool_store::{Description, Home, HomeOp};
 use std::time::Duration;
 
 /// A guest on host 0 has written every hundredth block, a hundred in all, and they are on the volume.
@@ -208,4 +208,28 @@ fn a_new_head_in_an_old_folder_costs_no_write_once_the_right_folder_is_back() {
     rig.reopen(disk);
     let client = rig.attach(2, disk);
     rig.assert_written(client, 0, 4);
+}
+
+/// The simulator judges a reopen by `undoes_strays`: a disk that stays open without it must have every write.
+#[test]
+fn a_reopen_after_the_head_has_gone_back_keeps_a_living_holders_log() {
+    let mut rig = Rig::of(3);
+    // A survey reads all of it.
+    let (disk, size_bytes) = (DiskId(rig.serial()), 1 << 20);
+    let home = Some(Home { volume: Volume { size_bytes, ..volume_of(disk) }, adopted: 0..0 });
+    rig.command(0, disk, Command::Create(Description { home, ..Description::blank(size_bytes) })).unwrap();
+    rig.attach(1, disk);
+    let from = rig.head(disk).name();
+    let client = rig.attach(0, disk);
+    rig.write(client, 0, 4);
+    rig.run(10);
+    rig.write(client, 4, 4);
+    rig.array.apply(FolderOp::SwapHead { disk, from: rig.head(disk).name(), to: from }).unwrap();
+    let Ok(Outcome::Prospect(prospect)) = rig.command(2, disk, Command::Survey) else { panic!("no survey") };
+    assert!(prospect.witnessed.is_some());
+    let position = prospect.position;
+    let Ok(Outcome::Done(head)) = rig.command(2, disk, Command::Reopen(prospect)) else { panic!("no reopen") };
+    assert!(head.base == position && head.owner().is_some() && !head.undoes_strays, "{head:?}");
+    let client = rig.attach(2, disk);
+    rig.assert_written(client, 0, 8);
 }

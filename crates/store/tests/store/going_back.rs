@@ -2,7 +2,7 @@
 
 use crate::disk::*;
 use crate::rules::watched;
-use blockpool_block::{ArrayError, Block, FolderOp, FolderResult, Volume};
+use blockpool_block::{ArrayError, BLOCK_BYTES, Block, FolderOp, FolderResult, Volume};
 use blockpool_store::testing::MemoryArray;
 use blockpool_store::*;
 use futures::executor::block_on;
@@ -272,4 +272,54 @@ fn an_end_whose_base_has_gone_back_to_before_its_flush_outlasts_a_power_cut() {
             }
         }
     }
+}
+
+/// A host whose open handles still read the files that the array had before it went back.
+struct OldHandles<'a> {
+    array: &'a MemoryArray,
+    before: MemoryArray,
+}
+
+impl Io for OldHandles<'_> {
+    async fn folder(&self, op: FolderOp, _: Purpose) -> FolderResult {
+        if matches!(op, FolderOp::Read { .. }) { self.before.apply(op) } else { self.array.apply(op) }
+    }
+
+    async fn home(&self, volume: &Volume, op: HomeOp, _: Purpose) -> std::result::Result<Vec<Block>, ArrayError> {
+        Ok(self.array.apply_home(volume, op))
+    }
+}
+
+/// The array goes back to the middle of the disk's second batch. Also gives the first, and the array as it was.
+fn torn_by_going_back() -> (Disk, Position, MemoryArray) {
+    let mut disk = Disk::new(layered(64), Settings::tiny());
+    let first = disk.write(0..1).position();
+    disk.write(10..20);
+    let before = disk.array.fork();
+    edit_file(&disk.array, disk.files(".log").last().unwrap(), |bytes| bytes.truncate(bytes.len() - 4 * BLOCK_BYTES));
+    (disk, first, before)
+}
+
+#[test]
+fn a_reopen_takes_no_batch_that_only_an_old_handle_shows_whole() {
+    let (disk, first, before) = torn_by_going_back();
+    let io = OldHandles { array: &disk.array, before };
+    let end = block_on(find_end(&io, &cache(), DISK, disk.epoch, disk.base, None)).unwrap();
+    assert_eq!(end.view.position(), first);
+}
+
+#[test]
+fn no_checkpoint_follows_a_batch_that_only_an_old_handle_shows_whole() {
+    let (mut disk, _, before) = torn_by_going_back();
+    let written = block_on(disk.writer.checkpoint(&OldHandles { array: &disk.array, before }));
+    assert!(matches!(written, Err(Error::Damaged(_))), "{written:?}");
+}
+
+#[test]
+fn no_check_passes_for_what_only_an_old_handle_shows() {
+    let (disk, _, before) = torn_by_going_back();
+    let (io, view) = (OldHandles { array: &disk.array, before }, disk.writer.view());
+    assert_eq!(block_on(check(&io, view)).unwrap().unreadable_blocks, 3);
+    assert_eq!(block_on(count_unreadable(&io, view)).unwrap(), 3);
+    assert!(!block_on(is_tail_sound(&io, view)) && !block_on(has_its_files(&io, view)));
 }

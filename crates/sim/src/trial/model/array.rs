@@ -160,6 +160,8 @@ impl Array {
     /// Nobody is told, and open handles go on working.
     pub fn go_back_to(&mut self, earlier: &MemoryArray) {
         self.contents.roll_back_to(earlier);
+        // What a restore gives back is on the array's disks, also if its writer had yet to flush it.
+        self.contents.flush_all();
         self.has_gone_back = true;
     }
 

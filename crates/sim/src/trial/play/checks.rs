@@ -61,17 +61,19 @@ impl World {
         }
         // A detach may close a disk at the same position, and leaves the other token as it is.
         let is_detach = to.attachments != from.attachments && to.attachments != Attachments::default();
-        let has_home = subject.kind.description(disk.0).home.is_some();
-        let is_reopen = |it: &Prospect| {
-            // It stays open for a log that takes the lost writes off the home volume. Any other disk that stays open has a
-            // holder's log, and so has lost nothing.
-            let may_stay_open = has_home && to.attachments.is_empty() && (it.witnessed.is_some() || it.lost.is_some());
+        let is_accepted = |it: &Prospect| {
+            let may_stay_open = to.attachments.is_empty() && (it.witnessed.is_some() || it.lost.is_some());
             // A spare copy gets a new header if the folder has gone on from its mark.
             let is_at_end = it.position == to.base || it.position.is_spare() && to.base.is_spare();
             it.head == from && is_at_end && (to.tenure == Tenure::Closed || may_stay_open)
         };
-        if to.attachments_since == to.epoch.number && !is_detach && subject.prospects.iter().any(is_reopen) {
-            self.accept_reopen(index, &from, &to)?;
+        if to.attachments_since == to.epoch.number && !is_detach && subject.prospects.iter().any(is_accepted) {
+            // A disk that gives its log up stays open only to take the lost writes off its home volume. Any other that
+            // stays open has a holder's log, and so must have lost nothing.
+            match to.tenure == Tenure::Closed || to.undoes_strays {
+                true => self.accept_reopen(index, &from, &to)?,
+                false => self.count("reopen that keeps a holder's log"),
+            }
         }
         if to.tenure == Tenure::Deleted {
             let Subject { kind, first_switches, .. } = self.subjects[index];

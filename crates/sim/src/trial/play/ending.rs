@@ -126,6 +126,9 @@ impl World {
     fn reopen_after_late_renames(&mut self) {
         let mut subjects = self.awaiting_reopen();
         subjects.retain(|subject| self.head(*subject).is_some_and(|head| self.late_heads.contains(&head.name())));
+        if !subjects.is_empty() {
+            self.count("reopen after a late rename");
+        }
         self.reopen_each(subjects);
     }
 
@@ -201,6 +204,7 @@ impl World {
                 if let Some(Err(CommandError::Waits(Trouble::Array(why)))) = finished
                     && why.ends_with(&ArrayError::Fenced.to_string())
                 {
+                    world.count("last upkeep under a fenced session");
                     world.command(0, id, Command::Tidy, |_, _| Ok(()));
                 }
                 Ok(())
