@@ -1,8 +1,9 @@
 //! The simulator finds each planted bug, by the harm that it does.
 #![cfg(debug_assertions)]
 
+use blockpool_disk::planted::{Bug, plant};
 use blockpool_sim::planted::{all, hunt};
-use blockpool_sim::run;
+use blockpool_sim::{Verdict, run, search};
 use std::collections::BTreeSet;
 
 /// A hunt ends at its first find, which for most bugs is within a few trials.
@@ -21,5 +22,15 @@ fn every_planted_bug_is_found() {
     assert!(missed.is_empty(), "{missed:?}");
     for seed in finds {
         assert_eq!(run(seed, false).violation, None, "replay with `blockpool-sim replay {seed}`");
+    }
+}
+
+/// These trials show no harm, since no fault comes at the right moment.
+#[test]
+fn the_invariants_find_bugs_that_a_trial_survives() {
+    for bug in [Bug::CountsOnFlush, Bug::CommitOnOnePeer, Bug::RenameBeforeCopy] {
+        let findings = search(0..SEEDS, 1, 1, |it| it.verdict == Verdict::Invariant, || plant(bug));
+        let (seed, _) = findings.violations.first_key_value().unwrap_or_else(|| panic!("{bug:?} is missed"));
+        assert_eq!(run(*seed, false).violation, None, "replay with `blockpool-sim replay {seed}`");
     }
 }

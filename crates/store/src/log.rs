@@ -75,6 +75,15 @@ impl Log {
         }
     }
 
+    /// Whether the next batch's place is behind this position.
+    pub fn writes_after(&self, mark: Position) -> bool {
+        match self.next {
+            Next::NewSegment => mark.epoch != self.epoch || mark.segment < self.numbers.next(),
+            Next::After(last) => last == mark,
+            Next::Again(begun) => begun > mark,
+        }
+    }
+
     pub fn is_worth_leaving(&self) -> bool {
         matches!(self.next, Next::After(last) if last.bytes().end >= WORTH_FREEING_BYTES)
     }

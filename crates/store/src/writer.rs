@@ -19,7 +19,7 @@ use crate::settings::Settings;
 use crate::snapshot::Snapshot;
 use crate::upkeep::{Chore, Job, Prepared, Progress, Ticket, is_cleaning_due, merge};
 use crate::view::{State, View};
-use blockpool_block::{DiskId, Folder, SECTOR_BYTES, Set};
+use blockpool_block::{DiskId, Folder, Invariant, SECTOR_BYTES, Set, require};
 use std::sync::{Arc, Weak};
 
 /// Makes the draft folder and its first checkpoint. Publish it with a head whose base is the result.
@@ -77,6 +77,21 @@ impl Writer {
 
     pub fn view(&self) -> &View {
         &self.view
+    }
+
+    /// What holds between any two calls, also after one has failed.
+    pub fn check_invariants(&self) -> Invariant {
+        let State { trail, tail, rescues, settled_below, .. } = &*self.view.0;
+        require(trail.is_sorted_by(|older, newer| older < newer), "positions only rise")?;
+        require(trail.len() == 1 + tail.len() + rescues.len(), "a trail is a checkpoint and all that follows it")?;
+        require(tail.len() <= MAX_TAIL_BATCHES, "D5: a takeover reads a bounded tail")?;
+        require(self.log.writes_after(self.view.position()), "S3: the next batch goes behind the mark")?;
+        // The base's bound is that of another epoch's writer.
+        if self.view.position().epoch != self.log.numbers.epoch {
+            return Ok(());
+        }
+        let unsettled = self.job.upgrade().map_or(self.log.numbers.next(), |ticket| ticket.first_number);
+        require(*settled_below <= unsettled, "S11: no file is settled that a job or a later batch may write")
     }
 
     /// Writes a checkpoint first if one is due.

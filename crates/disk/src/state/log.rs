@@ -5,7 +5,7 @@
 
 use crate::interface::message::{Content, Writes};
 use crate::policy::memory::{Charge, Memory, Usage};
-use blockpool_block::{Block, BlockAddr, BlockRange, Fill, Pinned, Survey, Time};
+use blockpool_block::{Block, BlockAddr, BlockRange, Fill, Invariant, Pinned, Survey, Time, require};
 use std::collections::{BTreeMap, VecDeque};
 
 /// A survey looks at no more entries, so that it holds the host up no longer than a read of 4 MiB.
@@ -144,6 +144,14 @@ impl Cut {
 impl Log {
     pub fn is_empty(&self) -> bool {
         self.cuts.is_empty()
+    }
+
+    /// It may have the pieces after `logged`, up to `held`.
+    pub fn check_invariants(&self, logged: u64, held: u64) -> Invariant {
+        let ends = || self.cuts.iter().map(|cut| cut.through);
+        require(ends().is_sorted_by(|older, newer| older < newer), "a log's cuts are in order")?;
+        require(ends().all(|end| logged < end && end <= held), "S3: a log has only held writes above its mark")?;
+        require(self.cuts.iter().rev().skip(1).all(|cut| cut.is_closed), "D5: only the last cut takes writes")
     }
 
     pub fn cuts(&self) -> usize {

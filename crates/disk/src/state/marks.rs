@@ -1,6 +1,7 @@
 //! How far an owner's writes have got on the array (S3, S4, D3).
 
 use super::stream::Stream;
+use blockpool_block::{Invariant, require};
 use blockpool_store::{Position, View};
 
 /// A position, which holds the owner's pieces up to `through`.
@@ -40,6 +41,13 @@ impl Marks {
     /// The base counts, and the head records it.
     pub fn new(base: Mark) -> Marks {
         Marks { recorded: base.position(), newest: base.clone(), offered: base.clone(), counted: base }
+    }
+
+    pub fn check_invariants(&self) -> Invariant {
+        let marks = [&self.counted, &self.offered, &self.newest];
+        require(marks.is_sorted_by_key(|mark| mark.position()), "a mark is offered before it counts")?;
+        require(marks.is_sorted_by_key(|mark| mark.through), "a later mark holds all that an earlier one does")?;
+        require(self.recorded <= self.counted.position(), "D3: only what counts is recorded")
     }
 
     pub fn newest(&self) -> &Mark {

@@ -7,7 +7,7 @@ use super::shared::Shared;
 use crate::interface::client::ConnectionId;
 use crate::interface::head::Head;
 use crate::interface::message::{Append, Holding, LogId, Message};
-use blockpool_block::{Block, BlockAddr, Incarnation, Time};
+use blockpool_block::{Block, BlockAddr, Incarnation, Invariant, Time, require};
 use blockpool_store::Position;
 use std::collections::VecDeque;
 
@@ -102,6 +102,14 @@ impl Stream {
     pub fn end(self, shared: &Shared) -> VecDeque<Pending> {
         self.followers.iter().for_each(|follower| shared.link(follower.host).end_log(self.log));
         self.pending
+    }
+
+    pub fn check_invariants(&self) -> Invariant {
+        let numbered = self.committed + self.pending.len() as u64;
+        self.followers.iter().try_for_each(|follower| {
+            require(self.committed <= follower.held, "S1: every peer holds what has committed")?;
+            require(follower.held <= follower.sent && follower.sent <= numbered, "a peer holds only what it was sent")
+        })
     }
 
     pub fn committed(&self) -> u64 {

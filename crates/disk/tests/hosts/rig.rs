@@ -190,6 +190,7 @@ impl Rig {
         disks.set_time(self.now);
         input.into_iter().for_each(|input| input(disks));
         disks.advance();
+        assert_eq!(disks.check_invariants(), Ok(()), "host {host}");
         for output in std::iter::from_fn(|| disks.poll_output()).collect::<Vec<_>>() {
             self.carry_out(host, output);
         }

@@ -30,6 +30,8 @@ pub fn run(seed: u64, is_traced: bool) -> Trial {
         Verdict::Panic.because(text.unwrap_or_default())
     });
     let violation = played.err().map(|it| Violation { detail: format!("at {:?}: {}", world.now, it.detail), ..it });
+    let broken = world.broken_invariant.take().inspect(|detail| world.trace(|| detail.clone()));
+    let violation = violation.or(broken.map(|detail| Violation { verdict: Verdict::Invariant, detail }));
     Trial { violation, coverage: std::mem::take(&mut world.coverage) }
 }
 

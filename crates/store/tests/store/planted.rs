@@ -1,6 +1,8 @@
 //! Each planted bug fails a test that passes without it.
 
+use crate::disk::{Disk, plain};
 use crate::{bounds, going_back, model, rules, sweep};
+use blockpool_store::Settings;
 use blockpool_store::planted::{BUGS, Bug, plant};
 
 fn test_that_finds(bug: Bug) -> fn() {
@@ -48,4 +50,20 @@ fn each_planted_bug_is_found() {
     };
     let missed: Vec<_> = BUGS.iter().filter(is_missed).collect();
     assert!(missed.is_empty(), "{missed:?}");
+}
+
+#[test]
+fn a_writers_invariants_show_a_bug_before_it_does_harm() {
+    let after_checkpoint_beside_job = || {
+        let mut disk = Disk::new(plain(64), Settings::tiny());
+        disk.write(0..8);
+        let counted = disk.checkpoint().position();
+        let _job = disk.writer.upkeep(counted, true).expect("a write-back is due");
+        disk.write(8..16);
+        disk.checkpoint();
+        disk.writer.check_invariants()
+    };
+    assert_eq!(after_checkpoint_beside_job(), Ok(()));
+    plant(Bug::DeletesWorkInProgress);
+    assert!(after_checkpoint_beside_job().is_err_and(|rule| rule.starts_with("S11")));
 }

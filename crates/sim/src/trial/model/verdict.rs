@@ -31,6 +31,8 @@ pub enum Verdict {
     Restless,
     /// Memory, a batch or a folder has outgrown its bound, or something is never let go.
     Unbounded,
+    /// A host's state has broken an invariant, and no harm has come of it in this trial.
+    Invariant,
     Panic,
 }
 

@@ -112,6 +112,9 @@ impl World {
             .chain(is_due.then_some(Input::Timeout))
             .for_each(|input| process.host.handle(clock, input));
         let outputs: Vec<Output> = std::iter::from_fn(|| process.host.poll_output()).collect();
+        if let (None, Err((disk, rule))) = (&self.broken_invariant, process.host.check_invariants()) {
+            self.broken_invariant = Some(format!("at {now:?}, {disk:?} on {id:?} breaks this: {rule}"));
+        }
         let timeout = process.host.poll_timeout().expect("a host always has a next tick");
         if may_have_logged || self.dice.percent(2) {
             check_bounds(process, self.plan.memory_bytes)?;

@@ -31,6 +31,8 @@ pub(crate) struct World {
     pub is_traced: bool,
     /// How often each notable thing has happened.
     pub coverage: BTreeMap<&'static str, u64>,
+    /// The first one. The trial goes on, to show what harm it does.
+    pub broken_invariant: Option<String>,
 
     pub nodes: Vec<Node>,
     /// The runs that have ended without having left in good order.
@@ -77,6 +79,7 @@ impl World {
             last_serial: 0,
             is_traced,
             coverage: BTreeMap::new(),
+            broken_invariant: None,
             crashed: BTreeSet::new(),
             late_heads: Vec::new(),
             lingering: Vec::new(),
