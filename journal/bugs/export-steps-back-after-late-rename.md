@@ -13,7 +13,7 @@ Nothing in it has been reported as durable. When that holder stops it makes a re
 | Running holders write spare copies | A power cut would then need a reopen where it needs none now |
 | Exports keep to the rescue until the new epoch has logged | Sweeps would wait on a full array, and a head doesn't say which epoch it follows, so a rival's partial log could pass |
 
-**What is left.** A holder may be stopped while the rename is held up, and the rename may land after an export has ended at its rescue. That is [open](export-steps-back-from-stopped-peer.md).
+**What is left.** A holder may be stopped while the rename is held up, and the rename may land after an export has ended at its rescue. That has [its own fix](export-steps-back-from-stopped-peer.md).
 
 **Tests.** The script of this name, which failed before. export-steps-back-from-rescue shows the record. The check no longer excuses a step back from a rescue.
 

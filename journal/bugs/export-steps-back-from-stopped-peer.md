@@ -4,4 +4,6 @@
 
 **Cause.** An export after an orderly shutdown must have every write, so it takes a stopped holder's rescue. Nothing on the array shows that a rename is under way.
 
-**Open.** The script of this name shows it. The other page has the options that were weighed. A stopping holder could rename the head itself, which would make the late rename fail. That must work without etcd, so it changes S7 and needs the model first. It was not built.
+**Fix.** An export that finds such a rescue beyond the base waits for the new owner's first record. See [the decision](../one-meaning-for-logged.md).
+
+**Tests.** The script of this name, and `a_passed_rescue_shows_…` in virtual time.

@@ -9,6 +9,7 @@ use crate::check::has_its_files;
 use crate::error::{Result, unless_damaged};
 use crate::extent::{Content, Extent};
 use crate::file::{File, FileId, Kind};
+use crate::files::Files;
 use crate::header::Body;
 use crate::io::{Io, Purpose};
 use crate::map::Map;
@@ -16,7 +17,7 @@ use crate::position::{Epoch, Position};
 use crate::rescue::is_of_last_rescue;
 use crate::settings::Settings;
 use crate::view::View;
-use blockpool_block::Fingerprint;
+use blockpool_block::{DiskId, Fingerprint, Folder};
 use std::collections::VecDeque;
 
 /// What an epoch's records say (D3).
@@ -45,13 +46,30 @@ pub async fn find_records(io: &impl Io, end: &View, epoch: Epoch) -> Result<Reco
 /// For an end that is a rescue: whether a holder has stopped, and left the disk to a rescue. One that had written an
 /// interim rescue by then has made a record of it.
 pub async fn has_holder_stopped(io: &impl Io, end: &View) -> Result<bool> {
-    let epoch = end.position().epoch;
-    Ok(end.files(io, Purpose::Takeover).list().await?.into_iter().any(|file| match file {
-        File::Numbered(file) => file.epoch == epoch && is_of_last_rescue(file),
-        File::Header(at) => at.epoch == epoch && is_of_last_rescue(FileId::of(at)),
-        File::Record(at) => at.epoch == epoch && at.is_rescue(),
-        File::Epoch(_) | File::Begun(_) => false,
-    }))
+    let listed = end.files(io, Purpose::Takeover).list().await?;
+    Ok(listed.into_iter().filter_map(stopped_holders_rescue).any(|rescue| rescue.epoch == end.position().epoch))
+}
+
+/// The rescue's own file, if this one shows that an export may end there.
+fn stopped_holders_rescue(file: File) -> Option<FileId> {
+    match file {
+        File::Numbered(file) => (file.kind == Kind::Log && is_of_last_rescue(file)).then_some(file),
+        File::Header(at) => Some(FileId::of(at)).filter(|file| is_of_last_rescue(*file)),
+        File::Record(at) => at.is_rescue().then(|| FileId::of(at)),
+        _ => None,
+    }
+}
+
+/// Whether this epoch has no record yet, and its base is before a rescue at which an export may have ended. That happens
+/// if a holder stops while a takeover's rename is on its way, or if the taker can't list the folder.
+pub async fn has_passed_rescue(io: &impl Io, disk: DiskId, epoch: Epoch, base: Position) -> Result<bool> {
+    let listed = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover }.list().await?;
+    let is_record = |file: &File| matches!(file, File::Record(at) if at.epoch == epoch) || *file == File::Epoch(epoch);
+    Ok(!listed.iter().any(is_record) && listed.into_iter().any(|file| shows_passed_rescue(file, epoch, base)))
+}
+
+pub(crate) fn shows_passed_rescue(file: File, epoch: Epoch, base: Position) -> bool {
+    stopped_holders_rescue(file).is_some_and(|rescue| rescue.epoch.number < epoch.number && rescue > FileId::of(base))
 }
 
 /// The disk at `counted`, which is the base of the epoch of `end` or one of its positions.

@@ -1,6 +1,7 @@
 //! What an owner does with a position once it counts: it records it, and deletes what it doesn't need.
 
 use crate::batch;
+use crate::counted::shows_passed_rescue;
 use crate::end::latest_epoch;
 use crate::error::Result;
 use crate::file::{File, Kind};
@@ -50,6 +51,17 @@ pub async fn record_epoch(io: &impl Io, disk: DiskId, epoch: Epoch) -> Result<()
 /// Pass the view that the writer gave, or the base. Files become unneeded only at checkpoints, so call this when
 /// [`View::checkpoint`] has changed.
 pub async fn delete_unneeded(io: &impl Io, epoch: Epoch, counted: &View) -> Result<usize> {
+    delete_unneeded_but_rescues(io, epoch, counted, None).await
+}
+
+/// The same, but it keeps the few small files by which [`has_passed_rescue`](crate::has_passed_rescue) finds a rescue
+/// beyond this base.
+pub async fn delete_unneeded_but_rescues(
+    io: &impl Io,
+    epoch: Epoch,
+    counted: &View,
+    base: Option<Position>,
+) -> Result<usize> {
     let files = counted.files(io, Purpose::Upkeep);
     let (listed, doomed) = files.list_with_doomed().await?;
     let mut needed =
@@ -77,7 +89,9 @@ pub async fn delete_unneeded(io: &impl Io, epoch: Epoch, counted: &View) -> Resu
         File::Begun(other) => is_earlier(other),
         File::Header(position) | File::Record(position) => is_earlier(position.epoch),
     };
-    let is_unneeded = |file: &&File| !needed.contains(file) && may_go(file);
+    let is_unneeded = |file: &&File| {
+        !needed.contains(file) && may_go(file) && !base.is_some_and(|base| shows_passed_rescue(**file, epoch, base))
+    };
     let [unneeded, left_over] = [&listed, &doomed].map(|all| Vec::from_iter(all.iter().filter(is_unneeded).copied()));
     all(doomed.difference(&listed).filter(|file| needed.contains(file)).map(|file| files.spare(*file))).await?;
     if unneeded.is_empty() && left_over.is_empty() {

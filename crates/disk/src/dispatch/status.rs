@@ -22,7 +22,10 @@ pub(crate) fn of_disk(disk: &Disk) -> DiskStatus {
     };
     let of_log = |epoch, role, log: &Log| status(epoch, role, log.entries(), log.oldest().map(|cut| cut.since));
     let role = if state.serving().is_some() { Role::Owner } else { Role::Candidate };
-    let owned = state.owner.iter().map(|owner| of_log(owner.head.epoch, role, &owner.log));
+    let owned = state.owner.iter().map(|owner| {
+        let (entries, oldest) = owner.unrecorded_writes();
+        status(owner.head.epoch, role, entries, oldest)
+    });
     let mirrored = state.mirrors.iter().map(|(epoch, mirror)| of_log(*epoch, Role::Peer, &mirror.log));
     let sealed = state.sealed.iter().map(|(epoch, sealed)| {
         let role = if let Rescue::Done | Rescue::Interim { .. } = sealed.rescue { Role::Rescued } else { Role::Sealed };

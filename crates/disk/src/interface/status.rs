@@ -42,7 +42,7 @@ impl DiskStatus {
 pub struct LogStatus {
     pub epoch: Epoch,
     pub role: Role,
-    /// What the loss of every host would cost now. A trim counts as one block.
+    /// The most that the loss of every host would cost now, in a reopen or an export. A trim counts as one block.
     pub unlogged_bytes: u64,
     pub oldest_unlogged: Duration,
 }

@@ -4,11 +4,12 @@ use super::array::Array;
 use crate::runtime::io::Backoff;
 use crate::state::disk::{Disk, State};
 use crate::state::marks::Marks;
-use blockpool_store::Epoch;
+use blockpool_block::Time;
+use blockpool_store::{Epoch, Position};
 use futures::future::join;
 use std::time::Duration;
 
-/// A batch comes 5 s after its first write, and the loss of a write that is 10 s old must be noticed (P30).
+/// Batches that come early share a record for this long. The loss of a write that is 10 s old must be noticed (P30).
 const RECORD_WITHIN: Duration = Duration::from_secs(4);
 
 /// A failover doesn't wait longer than this for a folder that takes no new file.
@@ -27,6 +28,31 @@ fn marks(state: &State) -> Option<&Marks> {
     state.serving()?.marks.as_ref()
 }
 
+/// A write is logged only once it is recorded, so the record is due when the write's batch was.
+fn record_due(disk: &Disk, state: &State) -> Option<Time> {
+    if state.waiters > 0 {
+        return Some(Time::default());
+    }
+    Some(marks(state)?.unrecorded().next()?.since + disk.config.log_interval)
+}
+
+/// The epoch's base, until its first record, if it has inherited writes. An export may have ended at a rescue of those.
+fn base_that_lacks_writes(state: &State) -> Option<Position> {
+    let head = &state.serving()?.head;
+    (head.inherits_log && marks(state)?.recorded() == head.base).then_some(head.base)
+}
+
+/// Exports that find a rescue beyond the base wait for the epoch's first record, which must then have all of it (P7).
+async fn wait_to_replace_rescue(disk: &Disk, epoch: Epoch) {
+    let has_all = |state: &State| Some(marks(state)?.counted().through >= state.serving()?.stream.inherited());
+    let Some(base) = base_that_lacks_writes(&disk.state()) else { return };
+    if has_all(&disk.state()) != Some(true)
+        && blockpool_store::has_passed_rescue(&Array::of(disk), disk.id(), epoch, base).await != Ok(false)
+    {
+        disk.until(|state| has_all(state)?.then_some(())).await;
+    }
+}
+
 pub(crate) async fn record(disk: Disk, epoch: Epoch) {
     let (mut replaces, mut backoff, mut shown) = (None, Backoff::default(), None);
     let is_due =
@@ -37,7 +63,10 @@ pub(crate) async fn record(disk: Disk, epoch: Epoch) {
     }
     loop {
         disk.until(is_due).await;
-        disk.io.within(RECORD_WITHIN, disk.until(|state| (state.waiters > 0).then_some(()))).await;
+        disk.io.within(RECORD_WITHIN, disk.when_due(|state| Some((record_due(&disk, state)?, ())))).await;
+        if replaces.is_none() {
+            Box::pin(wait_to_replace_rescue(&disk, epoch)).await;
+        }
         let counted = disk.until(|state| Some(marks(state)?.counted().clone())).await;
         let note = || {
             disk.change(|state| state.owner_of(epoch).and_then(|it| it.marks.as_mut()).map(|it| it.record(&counted)))
@@ -86,7 +115,8 @@ pub(crate) async fn sweep(disk: Disk, epoch: Epoch) {
             (state.serving()?.swept != Some(counted.view.checkpoint()) && !is_damaged).then(|| counted.view.clone())
         });
         let counted = next.await;
-        match blockpool_store::delete_unneeded(&Array::of(&disk), epoch, &counted).await {
+        let base = base_that_lacks_writes(&disk.state());
+        match blockpool_store::delete_unneeded_but_rescues(&Array::of(&disk), epoch, &counted, base).await {
             Ok(files) => {
                 disk.io.stats().files_deleted += files as u64;
                 disk.change(|state| state.owner_of(epoch).map(|owner| owner.swept = Some(counted.checkpoint())));

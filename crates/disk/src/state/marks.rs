@@ -1,8 +1,9 @@
 //! How far an owner's writes have got on the array (S3, S4, D3).
 
 use super::stream::Stream;
-use blockpool_block::{Invariant, require};
+use blockpool_block::{Invariant, Time, require};
 use blockpool_store::{Position, View};
+use std::collections::VecDeque;
 
 /// A position, which holds the owner's pieces up to `through`.
 #[derive(Clone)]
@@ -35,12 +36,22 @@ pub(crate) struct Marks {
     counted: Mark,
     /// It counts, and is noted outside its segment. Only this is reported as durable.
     recorded: Position,
+    /// The batches after that, oldest first. An export lacks them, so their writes are still reported as unlogged.
+    unrecorded: VecDeque<Unrecorded>,
+}
+
+pub(crate) struct Unrecorded {
+    pub position: Position,
+    pub entries: usize,
+    /// When its first write came.
+    pub since: Time,
 }
 
 impl Marks {
     /// The base counts, and the head records it.
     pub fn new(base: Mark) -> Marks {
-        Marks { recorded: base.position(), newest: base.clone(), offered: base.clone(), counted: base }
+        let (recorded, unrecorded) = (base.position(), VecDeque::new());
+        Marks { recorded, unrecorded, newest: base.clone(), offered: base.clone(), counted: base }
     }
 
     pub fn check_invariants(&self) -> Invariant {
@@ -62,6 +73,10 @@ impl Marks {
         self.recorded
     }
 
+    pub fn unrecorded(&self) -> impl Iterator<Item = &Unrecorded> {
+        self.unrecorded.iter()
+    }
+
     /// Also true for a layered disk. The position must count.
     pub fn is_at_home(&self, position: Position) -> bool {
         self.counted.view.description().home.is_none() || self.counted.view.is_written_back_to(position)
@@ -76,14 +91,17 @@ impl Marks {
         Some(&self.offered).filter(|offered| offered.position() != self.counted.position())
     }
 
-    pub fn raise(&mut self, mark: Mark) {
+    /// `writes` are the number of the log's entries that the mark adds, and when the first came.
+    pub fn raise(&mut self, mark: Mark, writes: Option<(usize, Time)>) {
         assert!(mark.position() >= self.newest.position() && mark.through >= self.newest.through);
+        self.unrecorded.extend(writes.map(|(entries, since)| Unrecorded { position: mark.position(), entries, since }));
         self.newest = mark;
     }
 
     pub fn record(&mut self, counted: &Mark) {
         assert!(self.recorded <= counted.position() && counted.position() <= self.counted.position());
         self.recorded = counted.position();
+        self.unrecorded.retain(|batch| batch.position > self.recorded);
     }
 
     /// Returns whether anything has changed.

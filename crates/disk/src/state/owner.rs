@@ -125,6 +125,13 @@ impl Owner {
         self.log.is_empty() && self.stream.is_idle()
     }
 
+    /// How many entries the newest record lacks, and when the first came. Only what is recorded is in every export.
+    pub fn unrecorded_writes(&self) -> (usize, Option<Time>) {
+        let batches = || self.marks.iter().flat_map(Marks::unrecorded);
+        let oldest = batches().map(|batch| batch.since).chain(self.log.oldest().map(|cut| cut.since)).min();
+        (batches().map(|batch| batch.entries).sum::<usize>() + self.log.entries(), oldest)
+    }
+
     /// Moves what every peer holds into the log, and adds the writes that are thereby complete. Returns whether a
     /// task may be waiting for that.
     pub fn commit(&mut self, now: Time, complete: &mut Vec<RequestId>) -> bool {
@@ -139,8 +146,10 @@ impl Owner {
     /// After the flush (S3).
     pub fn raise_mark(&mut self, shared: &Shared, mark: Mark) {
         self.has_stray_change = false;
+        let (before, since) = (self.log.entries(), self.log.oldest().map(|cut| cut.since));
         self.log.forget(mark.through);
-        self.marks.as_mut().expect("the writer began with the base").raise(mark);
+        let writes = Some(before - self.log.entries()).filter(|entries| *entries > 0).zip(since);
+        self.marks.as_mut().expect("the writer began with the base").raise(mark, writes);
         self.count(shared);
     }
 

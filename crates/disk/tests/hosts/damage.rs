@@ -23,8 +23,9 @@ fn orphan() -> (Rig, DiskId, usize) {
     rig.write(client, 0, 4);
     rig.command(0, disk, Command::Drain).unwrap();
     rig.write(client, 4, 4);
-    rig.run_for(Duration::from_secs(6));
-    let peer = rig.head(disk).peers()[0].host.0 as usize;
+    // The peer has just got the mark, and the owner has yet to hear that.
+    let peer = rig.peer(disk);
+    rig.run_until(|rig| (rig.unlogged_blocks(peer, disk) == 0).then_some(()));
     (rig.hosts[0], rig.hosts[peer]) = (None, None);
     rig.list_living_hosts();
     (rig, disk, 3 - peer)

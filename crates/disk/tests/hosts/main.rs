@@ -18,6 +18,7 @@ mod membership;
 mod moves;
 mod orphans;
 mod own_reads;
+mod records;
 mod rollbacks;
 mod saves;
 mod shutdown;

@@ -238,19 +238,13 @@ fn a_host_without_the_array_keeps_no_disk_from_the_dead_and_takes_none_from_the_
             let row = cluster.disk("vm");
             row["unlogged_bytes"] == 0 && row["owner"] != format!("host-{blind}")
         });
+        assert_same("the folder", &cluster.exported("vm"), &disk.content);
         // Random blocks are stored as they are. They leave the folder only once the volume has them.
         let mut stored = Vec::from_iter(cluster.files_of("vm", "").iter().flat_map(fs::read));
         stored.push(cluster.volume("vm"));
         for block in [0, 4096, MIB, MIB + 4096].map(|at| &disk.content[at..][..4096]) {
             assert!(stored.iter().any(|file| file.windows(4096).any(|it| it == block)), "a write is not logged");
         }
-        // An export ends at the newest record, which follows its batch by some seconds (D3).
-        wait_until("an export has the last write", || {
-            let exported = cluster.exported("vm");
-            let end = if exported[MIB..].iter().all(|byte| *byte == 0) { MIB } else { 2 * MIB };
-            assert_same("the export", &exported[..end], &disk.content[..end]);
-            end > MIB
-        });
         let successor = (1..4).find(|host| *host != blind).unwrap();
         let workload = Workload::start(cluster.start_guest(successor, "vm"), disk.content, 1);
         let epoch = cluster.disk("vm")["epoch"].clone();

@@ -14,6 +14,11 @@ use blockpool_store::{
     self as store, Description, End, Export, Io, PageCache, Piece, Position, Records, Salvage, Settings, View,
 };
 use futures::future::OptionFuture;
+use std::time::{Duration, Instant};
+
+/// A new owner logs what it has inherited at once. One that takes longer is stuck, or the folder is a copy.
+const INHERITED_LOG_WITHIN: Duration = Duration::from_secs(30);
+const LOOK_AGAIN_EVERY: Duration = Duration::from_millis(250);
 
 /// Where a disk is read.
 #[derive(Clone, Copy)]
@@ -168,6 +173,7 @@ async fn open_folder(
         || witness.as_ref().is_some_and(|it| it.head.supersedes(head.epoch));
     let (cache, drained, mut doubted) = (page_cache(), witness.and_then(|witness| witness.drained), None);
     let terms = Terms { reach, tolerance, is_copy: matches!(storage, Storage::Backup(_)) };
+    let began = Instant::now();
     let (view, lack) = loop {
         ensure!(
             head.tenure != Tenure::Deleted || tolerance.allows_older,
@@ -183,7 +189,10 @@ async fn open_folder(
         let is_beyond_base = matches!(&found, Ok((view, None)) if view.position() > head.base);
         let now = if is_beyond_base { head.clone() } else { storage.head(id).await? };
         let is_settled = now == head || head.owner().is_none();
-        if matches!(found, Ok((_, None))) && is_settled || finding == doubted {
+        let awaits_owner = matches!(found, Ok((_, Some(Lack::Inherited)))) && !tolerance.allows_older;
+        if awaits_owner && began.elapsed() < INHERITED_LOG_WITHIN {
+            tokio::time::sleep(LOOK_AGAIN_EVERY).await;
+        } else if matches!(found, Ok((_, None))) && is_settled || finding == doubted {
             break found?;
         }
         (doubted, head) = (finding, now);
@@ -192,6 +201,8 @@ async fn open_folder(
         let finding = if lack == Some(Lack::MaybeRecords) && !is_head_old {
             "its folder, which the preview of 0.3.0 wrote, is either a sound snapshot from the seconds after a host's \
              first write to it, or a copy that was not made at one instant and may lack writes"
+        } else if lack == Some(Lack::Inherited) && !is_head_old {
+            "it has just changed hands, and its new owner has not yet logged writes that an earlier export may have had"
         } else {
             "its folder is damaged, or was not copied at one instant, and lacks writes that it once had"
         };
@@ -217,6 +228,8 @@ enum Lack {
     Records,
     /// Under a head of the first format, no file says whether there have been records.
     MaybeRecords,
+    /// Its owner has yet to log writes that a stopped holder had rescued.
+    Inherited,
 }
 
 /// The latest state that no takeover goes back behind (S4). Of a folder that lacks something, it is the latest of all.
@@ -228,6 +241,8 @@ async fn find_state(
     witnessed: Option<Position>,
     Terms { reach, tolerance, is_copy }: Terms,
 ) -> store::Result<(View, Option<Lack>)> {
+    // This comes first, since an end that was found before the first record may lack what that has.
+    let has_passed_rescue = head.inherits_log && store::has_passed_rescue(io, id, head.epoch, head.base).await?;
     let End { view: end, lost, .. } = store::find_end(io, cache, id, head.epoch, head.base, witnessed).await?;
     let is_rescued = end.position() > head.base && end.position().is_rescue();
     let ends_at_rescue = is_rescued && (tolerance.takes_any_rescue || store::has_holder_stopped(io, &end).await?);
@@ -239,6 +254,9 @@ async fn find_state(
         if extended.position() != end.position() {
             return Ok((extended, None));
         }
+    }
+    if has_passed_rescue {
+        return Ok((end, Some(Lack::Inherited)));
     }
     let records = match store::find_records(io, &end, head.epoch).await? {
         // A command on the array itself reads the head again instead. A lone owner makes no records (S15).
