@@ -14,4 +14,4 @@ mod trial;
 
 #[cfg(debug_assertions)]
 pub use trial::planted;
-pub use trial::{Findings, Scene, Trial, Verdict, Violation, run, run_tampered, search};
+pub use trial::{Ending, Findings, Scene, Trial, Verdict, Violation, run, run_tampered, run_towards, search};

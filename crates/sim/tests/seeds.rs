@@ -1,7 +1,7 @@
 //! The real code passes, and the trials reach what they are for.
 
 use blockpool_sim::scale::{Trouble, measure};
-use blockpool_sim::{run, search};
+use blockpool_sim::{Ending, Scene, run, run_towards, search};
 
 const THREADS: usize = 2;
 
@@ -52,10 +52,25 @@ fn no_seed_breaks_a_rule() {
     }
 }
 
-/// See journal/bugs/simulator-misjudges-rare-endings.md.
+/// Far more trials than any ending needs.
+const STEERED_TRIALS: usize = 1000;
+
+/// Seeds shift with the core, so it plays until each ending is reached. See journal/bugs/simulator-misjudges-rare-endings.md.
 #[test]
 fn rare_endings_that_are_right_break_no_rule() {
-    [91001261, 91002959, 92003145].into_iter().for_each(must_pass);
+    let goals =
+        [(Ending::KeptLog, Scene::GoingBack), (Ending::LateRename, Scene::Chaos), (Ending::FencedUpkeep, Scene::Chaos)];
+    std::thread::scope(|scope| goals.map(|(goal, scene)| _ = scope.spawn(move || reach(goal, scene))));
+}
+
+fn reach(goal: Ending, scene: Scene) {
+    let reaches = |seed: &u64| {
+        let trial = run_towards(*seed, goal);
+        assert_eq!(trial.violation, None, "seed {seed} towards {goal:?}");
+        trial.coverage.contains_key(goal.name())
+    };
+    let seed = (0..).filter(|seed| Scene::of(*seed) == scene).take(STEERED_TRIALS).find(reaches);
+    println!("{goal:?} is reached by seed {}", seed.unwrap_or_else(|| panic!("no trial reaches {goal:?}")));
 }
 
 fn must_pass(seed: u64) {

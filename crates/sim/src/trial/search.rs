@@ -2,6 +2,7 @@
 
 use crate::trial::model::tamper::Tamperer;
 use crate::trial::model::verdict::{Verdict, Violation};
+use crate::trial::play::steering::Ending;
 use crate::trial::play::world::World;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -24,7 +25,17 @@ pub struct Findings {
 
 /// A traced trial prints every event.
 pub fn run(seed: u64, is_traced: bool) -> Trial {
-    let mut world = World::new(seed, is_traced);
+    play(World::new(seed, is_traced))
+}
+
+/// Like [`run`], and makes that ending likely. The trial's coverage says whether it was reached.
+pub fn run_towards(seed: u64, goal: Ending) -> Trial {
+    let mut world = World::new(seed, false);
+    world.goal = Some(goal);
+    play(world)
+}
+
+fn play(mut world: World) -> Trial {
     let played = catch_unwind(AssertUnwindSafe(|| world.play())).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<&str>().map(|text| text.to_string()).or(panic.downcast_ref().cloned());
         Verdict::Panic.because(text.unwrap_or_default())

@@ -110,6 +110,10 @@ impl Array {
         self.sessions.get(&session).map(|(holder, _)| *holder)
     }
 
+    pub fn sessions_of(&self, host: Incarnation) -> Vec<SessionId> {
+        self.sessions.keys().copied().filter(|session| self.holder_of(*session) == Some(host)).collect()
+    }
+
     pub fn open_session(&mut self, session: SessionId, host: Incarnation) -> ArrayReply {
         self.sessions.insert(session, (host, Writes::Flushed));
         ArrayReply::Session(session)

@@ -1,5 +1,6 @@
 //! Looks at the array behind the hosts' backs: at each head that lands, and at what a folder alone gives.
 
+use super::steering::Ending;
 use super::world::World;
 use crate::trial::model::content::{BLOCKS, CELLS, Value, original, values_of};
 use crate::trial::model::history::{Floor, Source};
@@ -72,7 +73,7 @@ impl World {
             // stays open has a holder's log, and so must have lost nothing.
             match to.tenure == Tenure::Closed || to.undoes_strays {
                 true => self.accept_reopen(index, &from, &to)?,
-                false => self.count("reopen that keeps a holder's log"),
+                false => self.count(Ending::KeptLog.name()),
             }
         }
         if to.tenure == Tenure::Deleted {

@@ -1,5 +1,6 @@
 //! Once the faults have ended, everything must go on, and then come to rest.
 
+use super::steering::Ending;
 use super::world::World;
 use crate::trial::model::content::{CELLS, Kind};
 use crate::trial::model::subject::{Guest, Role};
@@ -127,7 +128,7 @@ impl World {
         let mut subjects = self.awaiting_reopen();
         subjects.retain(|subject| self.head(*subject).is_some_and(|head| self.late_heads.contains(&head.name())));
         if !subjects.is_empty() {
-            self.count("reopen after a late rename");
+            self.count(Ending::LateRename.name());
         }
         self.reopen_each(subjects);
     }
@@ -196,6 +197,7 @@ impl World {
             // A plain disk whose volume has gone back can't finish its write-back (D13).
             return Ok(());
         }
+        self.steer_before_rest();
         self.wait_until(40, "disks to close", is_at_rest, detach_all)?;
         for subject in self.live_subjects() {
             let id = self.subjects[subject].id;
@@ -204,7 +206,7 @@ impl World {
                 if let Some(Err(CommandError::Waits(Trouble::Array(why)))) = finished
                     && why.ends_with(&ArrayError::Fenced.to_string())
                 {
-                    world.count("last upkeep under a fenced session");
+                    world.count(Ending::FencedUpkeep.name());
                     world.command(0, id, Command::Tidy, |_, _| Ok(()));
                 }
                 Ok(())

@@ -1,5 +1,6 @@
 //! A manager of VMs and an operator. Their commands overlap, and may be late or repeated.
 
+use super::steering::Ending;
 use super::world::{Finished, World};
 use crate::trial::model::content::{BLOCKS, CELLS, Kind, Value, image, original};
 use crate::trial::model::history::Source;
@@ -295,7 +296,8 @@ impl World {
         self.command(host, self.subjects[subject].id, Command::Survey, move |world, finished| {
             let Some(Ok(Outcome::Prospect(prospect))) = finished else { return Ok(()) };
 
-            let is_needed = world.has_lost_a_holder(&prospect.head) || world.array.has_gone_back() && world.is_calm();
+            let is_urged = world.is_calm() || world.goal == Some(Ending::KeptLog) && prospect.witnessed.is_some();
+            let is_needed = world.has_lost_a_holder(&prospect.head) || world.array.has_gone_back() && is_urged;
             // An operator who is shown a loss asks again later, unless there is a reason for it.
             let is_acceptable = prospect.lost.is_none() || world.array.has_gone_back();
             if is_needed && is_acceptable {

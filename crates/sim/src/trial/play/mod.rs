@@ -10,5 +10,6 @@ mod manager;
 mod mount;
 mod scenes;
 mod services;
+pub(crate) mod steering;
 mod volumes;
 pub(crate) mod world;

@@ -104,6 +104,7 @@ impl World {
             subject.tokens.retain(|token, since| *since <= known || is_given(*token));
             subject.is_deleted |= index >= disks;
         }
+        self.steer_after_going_back();
         Ok(())
     }
 

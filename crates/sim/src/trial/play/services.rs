@@ -89,6 +89,9 @@ impl World {
     }
 
     pub fn ask_folder(&mut self, host: Incarnation, tag: u64, op: FolderOp) -> Checked {
+        if self.steer_rename(host, &op)? {
+            return Ok(());
+        }
         let arrival = self.array_arrival(host, if let FolderOp::SwapHead { .. } = op { 20 } else { 1 });
         self.ambush(&op);
         self.at(arrival, move |world| {
@@ -120,7 +123,7 @@ impl World {
         Ok(())
     }
 
-    fn apply_to_folder(&mut self, host: Incarnation, op: FolderOp, is_heard: bool) -> Checked<FolderResult> {
+    pub(super) fn apply_to_folder(&mut self, host: Incarnation, op: FolderOp, is_heard: bool) -> Checked<FolderResult> {
         let described = self.is_traced.then(|| format!("{:.150}", format!("{op:?}")));
         let swap = if let FolderOp::SwapHead { disk, from, to } = &op {
             Some((*disk, from.clone(), to.clone()))

@@ -1,6 +1,7 @@
 //! All of a trial's state, and its events in order of time.
 
 use super::mount::Mount;
+use super::steering::Ending;
 use crate::trial::model::array::Array;
 use crate::trial::model::dice::Dice;
 use crate::trial::model::image::{Blocks, StoredImage};
@@ -24,6 +25,8 @@ pub(crate) type Sequel = Box<dyn FnOnce(&mut World, Finished) -> Checked>;
 
 pub(crate) struct World {
     pub plan: Plan,
+    /// Only a test steers a trial.
+    pub goal: Option<Ending>,
     pub dice: Dice,
     pub now: Time,
     events: BTreeMap<(Time, u64), Event>,
@@ -73,6 +76,7 @@ impl World {
             nodes: (0..plan.hosts).map(|index| Node::new(index, dice.within(96..105))).collect(),
             calm_from: Time::default() + plan.length,
             plan,
+            goal: None,
             dice,
             now: Time::default(),
             events: BTreeMap::new(),
