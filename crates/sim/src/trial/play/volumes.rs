@@ -76,7 +76,7 @@ impl World {
         let holder = if let ArrayOp::Fence { session } = op { self.array.holder_of(session) } else { None };
         holder.inspect(|_| self.count("session fenced"));
         Ok(match self.array_fate() {
-            _ if holder.is_some_and(|holder| !self.is_running(holder)) && self.dice.percent(50) => {
+            _ if holder.is_some_and(|holder| !self.is_running(holder)) && self.dice.percent(50) && !self.is_calm() => {
                 Err(ArrayError::Silent)
             }
             Fate::Works => self.apply_to_home(host, op)?,
