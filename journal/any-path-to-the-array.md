@@ -47,10 +47,24 @@ The first client's late write harmed nothing, even after a delete. Its late dele
 | `a_cleaning_whose_commit_meets_a_full_array_…` | Not traced further, since it passed once writes had no flush of their own | Unchanged |
 | `the_copies_after_a_peers_death_…` | Hedges without a limit | Unchanged |
 | `another_host_logs_the_disk_…` | The prototype handed away only plain disks | Unchanged: every disk without a guest is handed away |
-| `an_owner_that_is_lossy_itself_…` | Chance. Over 24 seeds of its network, the old code had 0 to 13 changes of peer, with a mean of 6.7, and five seeds were over the limit of 10. The new has 0 to 14, a mean of 8.0, and six. Each mean is uncertain by 0.7 | The limit is for the mean of 16 seeds |
+| `an_owner_that_is_lossy_itself_…` | Chance. Over 24 seeds of its network, the old code had 0 to 13 changes of peer, with a mean of 6.7, and five seeds were over the limit of 10. The new has 0 to 14, a mean of 8.0, and six. Each mean is uncertain by 0.7 | Unchanged, since [the detector was mended](slow-hosts.md) |
 | `a_write_that_has_no_room_…` | It expected the known issue | It must pass, also on a read-only mount |
 | `a_migration_seals_no_owner_…` | It expected full buffers | The write must be answered, and the head unchanged. Its hosts have a cache, since the block that it reads is now logged |
 | `spare_copies_take_room_…` | It expected spare copies | A lost path may take no more room than one that works |
+
+## Load on an array that is in trouble for everybody
+
+Six hosts with 24 writing guests, for two minutes of virtual time:
+
+| The array | Errands | All requests |
+|---|--:|--:|
+| Sound | 0 | 2,224 |
+| Full | 0 | 4,182 |
+| 3 s for each request | 12 | 779 |
+| 10 s for each request | 60 | 526 |
+| Fails every request | 14,992 | 29,919 |
+
+So only an array that fails everything gets each request twice. In 1,000 simulated trials, 124,696 changes went through a helper, 25,835 landed by a second path, and 102 helpers died amid an errand.
 
 ## What is left
 
