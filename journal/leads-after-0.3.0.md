@@ -8,12 +8,10 @@ The models that made and tested the fixes read these gaps in the code. None has 
 |---|---|
 | Exports | One that has ended at a rescue could still be followed by an older one, if a taker can't list the folder. So could one of an adopted volume without fingerprints whose guest has just rewritten a block with the same bytes |
 | Copies of the array | With the site's own etcd, `recover` can't tell an old one |
-| Revocation | NBD clients, and commands on a site with its own etcd, don't check a server against the revocations |
+| Revocation | NBD clients don't check a server against the revocations. Nor do commands check a site's own etcd, which gives them the list |
 | Readers | One may reconnect to other content if its VM migrates or is saved while its daemon is down. A copy with several connections may be short if an interrupted resize has left the old size in etcd |
-| Imports | A raw disk that holds one container or compressed stream and only zeros besides is converted, unless it is named `.raw`. A writer that stalls for a whole import goes unnoticed |
-| Upgrades | A clone without a digest that the preview has upgraded is not served, and its release is unchecked. A slow copy of 0.2.0's array in which blocks were only overwritten passes |
-| Saved VMs | A used save may come back if a restored VM gets a disk by `virsh` itself, writes only to that, and its host dies before the watcher has seen it. A save made without etcd stops protecting what it reads if its host reboots first. `image delete` takes an image that only a saved VM reads, which was seen once |
-| Deletes | One without etcd asks about neither readers nor LUNs. `has_lost_its_log` takes a look for a rescue that has timed out for none |
+| Upgrades | A clone without a digest that the preview has upgraded is not served. A slow copy of 0.2.0's array in which blocks were only overwritten passes |
+| Saved VMs | A used save may come back if a restored VM gets a disk by `virsh` itself, writes only to that, and its host dies before the watcher has seen it. A save made without etcd stops protecting what it reads if its host reboots first |
 | Mounts | A replica that keeps being refreshed could gain a silent newcomer's visit, and so count as confirmed |
 | Drives | Notes of readers from before an upgrade list no sockets, so a second idle drive may read on in new content |
 
@@ -39,7 +37,7 @@ The models that made and tested the fixes read these gaps in the code. None has 
 - Once, at a load of over 100, a cached read hung in the check's `array_down`, and once a guest in `truthful_lists`. Both may be listed bugs.
 - `record_at_stop` has no time limit, so a stop on a full array may never end.
 - A drain that is stuck on a rotten block of a segment advises a reopen, which names the damage and mends nothing.
-- `status` doesn't show how much of a volume is unchecked. `disk check` does, but doesn't check manifests.
+- `disk check` doesn't check manifests.
 
 ## Plain volumes: no fix
 

@@ -66,6 +66,12 @@ impl Description {
         self.origin.as_ref().map_or(0, |image| image.volume.size_bytes.div_ceil(BLOCK_BYTES as u64))
     }
 
+    /// At most this much of an adopted volume has no fingerprints yet.
+    pub fn unchecked_bytes(&self) -> u64 {
+        let blocks = self.home.as_ref().map_or(0, |home| home.adopted.end.saturating_sub(home.adopted.start));
+        self.size_bytes.min(blocks.saturating_mul(BLOCK_BYTES as u64))
+    }
+
     /// By its name or its pinned name.
     pub fn snapshot(&self, name: &str) -> Option<&Snapshot> {
         self.snapshots.iter().find(|snapshot| snapshot.is_named(name))

@@ -224,13 +224,24 @@ pub enum ArrayCommand {
 pub enum ImageCommand {
     /// Copy a disk's file to the array as an image
     ///
-    /// It may be raw, qcow2, VMDK, VHDX, VHD or VDI, and compressed with gzip, xz, zstd or bzip2. All but a raw file are
-    /// unpacked in TMPDIR, or else in /var/tmp. A file that depends on another, as an overlay does, is refused.
+    /// It may be raw, qcow2, VMDK, VHDX, VHD or VDI, and compressed with gzip, xz, zstd or bzip2. Its suffixes or --format
+    /// say which, and otherwise it must be raw. All but a raw file are unpacked in TMPDIR, or else in /var/tmp. A file that
+    /// depends on another, as an overlay does, is refused.
     Import {
         /// The new image's name, and its volume's
         name: String,
         /// A file, a block device or a pipe, or - for standard input
         file: PathBuf,
+        /// For a file whose name doesn't tell: raw, qcow2, vmdk, vhdx, vhd or vdi, with .gz, .xz, .zst or .bz2 added if
+        /// that is compressed
+        #[arg(long, conflicts_with = "as_is")]
+        format: Option<crate::commands::Packing>,
+        /// Refuse unless the disk has exactly this size, such as 40G. A raw disk from a pipe needs this or --sha256
+        #[arg(long, value_parser = crate::commands::parse_size)]
+        size: Option<u64>,
+        /// Refuse unless the file, before any unpacking, has this checksum
+        #[arg(long, value_name = "HEX")]
+        sha256: Option<crate::commands::Sha256>,
         #[command(flatten)]
         reuse: ReuseName,
         /// Neither unpack nor refuse what looks like another format. Clients will see these very bytes

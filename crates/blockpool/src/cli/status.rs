@@ -109,6 +109,12 @@ fn describe(status: &Status, period: &str) -> String {
         ),
         format!("Dirty  {}", describe_dirty(totals)),
     ];
+    if status.unchecked_bytes > 0 {
+        let unchecked = bytes(status.unchecked_bytes);
+        lines.push(format!(
+            "Checks up to {unchecked} of plain volumes has no fingerprints yet, and is served unchecked"
+        ));
+    }
     for problem in &status.problems {
         let label = if problem.severity == Severity::Ok { "note" } else { word(problem.severity) };
         lines.push(format!("\n[{label}] {problem}\n  next step: {}", problem.next_step));

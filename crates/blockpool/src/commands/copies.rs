@@ -90,6 +90,7 @@ mod tests {
             trouble: None,
             is_held_up: false,
             has_failed_reads: false,
+            unchecked_bytes: 0,
         }
     }
 

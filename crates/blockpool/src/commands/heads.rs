@@ -2,7 +2,7 @@
 //!
 //! A listing must work while this machine's mount hangs, so the first question that takes too long is the last.
 
-use super::folders::Storage;
+use super::folders::{Storage, open_closed};
 use blockpool_array::Array;
 use blockpool_block::{DiskId, FolderOp, FolderReply};
 use blockpool_disk::{Head, Trouble};
@@ -43,6 +43,11 @@ impl<'a> Glance<'a> {
     /// None if the array can't tell in time.
     pub async fn has_rescue(&self, disk: DiskId, head: &Head) -> Option<bool> {
         self.ask(blockpool_store::has_rescue(&Storage::of(self.array), disk, head.epoch)).await?.ok()
+    }
+
+    /// Of a closed disk's adopted volume.
+    pub async fn unchecked_bytes(&self, disk: DiskId, head: &Head) -> Option<u64> {
+        Some(self.ask(open_closed(self.array, disk, head)).await?.ok()?.description().unchecked_bytes())
     }
 
     /// Whether the folder has files of a later epoch than this head's. None if it can't be listed.

@@ -5,14 +5,14 @@ use super::claims::path_in_command;
 use super::disk_names::Heir;
 use super::folders::{compare_home, open_closed};
 use super::limits::{check_name, check_size};
-use super::unpack::{AS_IS, can_unpack, ensure_name_allows_raw, unpack};
+use super::unpack::{Packing, Sha256, ensure_has_checksum, ensure_looks_unpacked, unpack};
 use super::upgrade::ensure_old_daemons_have_ended;
 use super::volumes::{Stamp, open_afresh};
 use super::writers::ensure_no_writer;
 use super::{Content, Indexing, NameReuse, Operator, image_names};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_array::manifests::Manifest;
-use blockpool_array::{Access, FileLock, identity_link};
+use blockpool_array::{Access, FileLock, Holes, identity_link};
 use blockpool_block::{DiskRecord, Fingerprint, Image, Volume};
 use blockpool_cluster::etcd::{Claim, Claimed};
 use blockpool_store::Position;
@@ -24,16 +24,32 @@ use std::path::Path;
 
 const STANDARD_INPUT: &str = "-";
 
+/// What the operator says of the file that is imported.
+#[derive(Clone)]
+pub struct Declared {
+    pub content: Content,
+    /// Without it the file's name decides.
+    pub format: Option<Packing>,
+    /// The disk's, once it is unpacked.
+    pub size_bytes: Option<u64>,
+    /// The file's, as it is given.
+    pub sha256: Option<Sha256>,
+}
+
+impl Declared {
+    pub const AS_IT_IS: Declared = Declared { content: Content::AsItIs, format: None, size_bytes: None, sha256: None };
+}
+
 impl Operator {
-    pub async fn import_image(&self, name: &str, path: &Path, content: Content) -> Result<()> {
-        self.import_image_with(name, path, content, self.name_reuse).await
+    pub async fn import_image(&self, name: &str, path: &Path, declared: &Declared) -> Result<()> {
+        self.import_image_with(name, path, declared, self.name_reuse).await
     }
 
     pub(super) async fn import_image_with(
         &self,
         name: &str,
         path: &Path,
-        content: Content,
+        declared: &Declared,
         reuse: NameReuse,
     ) -> Result<()> {
         check_name(name)?;
@@ -43,35 +59,56 @@ impl Operator {
         let lock = known_bytes.map(|_| FileLock::take(&file, Access::ReadOnly));
         let (_lock, size_bytes) = (lock.transpose().with_context(|| shown.clone())?, known_bytes.unwrap_or(0));
         ensure_no_writer(&file, Path::new(""), &shown)?;
-        // A header in a device or in a disk's volume is a guest's (R33).
-        let is_packed = known_bytes.is_none()
-            || content == Content::RawOnly
-                && file.metadata()?.is_file()
-                && can_unpack(&file).with_context(|| format!("can't read {shown}"))?
-                && self.drained_disk_in(&file, size_bytes).await?.is_none();
-        if !is_packed {
-            self.check_raw(&file, &shown, size_bytes, content).await?;
-        }
         self.ensure_is_whole(&file).await?;
         let source = self.drained_disk_in(&file, size_bytes).await?;
-        if !is_packed && content == Content::RawOnly && source.is_none() {
-            ensure_name_allows_raw(path, AS_IS).with_context(|| format!("can't import {shown}"))?;
+        let (content, bars, cant_import) = (declared.content, self.bars, || format!("can't import {shown}"));
+        let packing = match content {
+            Content::AsItIs => Packing::default(),
+            // A disk's volume has the disk's name, which says nothing of its content.
+            Content::RawOnly if source.is_some() => declared.format.unwrap_or_default(),
+            Content::RawOnly => Packing::of(path, declared.format).with_context(cant_import)?,
+        };
+        let is_raw = packing == Packing::default();
+        ensure!(
+            !is_raw || known_bytes.is_some() || declared.size_bytes.is_some() || declared.sha256.is_some(),
+            "nothing would show that a raw disk from {shown} was cut short; add --size with the disk's size, or --sha256; \
+             if it is no raw disk, add --format instead, as in --format qcow2 or --format raw.xz"
+        );
+        let is_spooled = !is_raw || known_bytes.is_none();
+        let check = async |raw: &File, raw_bytes: u64| {
+            if let Some(expected) = declared.size_bytes {
+                let differs =
+                    format!("{shown} gives a disk of {raw_bytes} bytes, and not of {expected} as --size says");
+                ensure!(raw_bytes == expected, differs);
+            }
+            if content == Content::RawOnly && packing.container.is_none() && source.is_none() {
+                ensure_looks_unpacked(raw, packing).with_context(cant_import)?;
+            }
+            if is_raw {
+                return self.check_raw(raw, &shown, raw_bytes, content).await;
+            }
+            let checked = self.check_raw(raw, &format!("the content of {shown}"), raw_bytes, content).await;
+            checked.context("this is refused after unpacking, which you must do yourself before any --as-is")
+        };
+        if !is_spooled {
+            check(&file, size_bytes).await?;
+            if let Some(expected) = declared.sha256.clone() {
+                ensure_has_checksum(&file, size_bytes, expected, bars).with_context(cant_import)?;
+            }
         }
-        let command = import_command(path, content)?;
+        let command = import_command(path, declared)?;
         let (claims, claim) = (self.claims(), Claim::to_make(command));
         claims.make_way_for_volume(name, &claim).await?;
         let claimed = claims.take(name, &claim).await?;
         self.ensure_no_reader_awaits_with(&claimed, Heir::New, reuse).await?;
         let fill = async {
-            let (mut raw, mut raw_bytes, bars) = (file.try_clone()?, size_bytes, self.bars);
-            if is_packed {
-                let path = path.to_owned();
-                let unpacked =
-                    tokio::task::spawn_blocking(move || unpack(raw, &path, known_bytes, content, bars)).await?;
-                raw = unpacked.with_context(|| format!("can't import {shown}"))?;
+            let (mut raw, mut raw_bytes) = (file.try_clone()?, size_bytes);
+            if is_spooled {
+                let checksum = declared.sha256.clone();
+                let unpacked = tokio::task::spawn_blocking(move || unpack(raw, known_bytes, packing, checksum, bars));
+                raw = unpacked.await?.with_context(cant_import)?;
                 raw_bytes = raw.metadata()?.len();
-                let checked = self.check_raw(&raw, &format!("the content of {shown}"), raw_bytes, content).await;
-                checked.context("this is refused after unpacking, which you must do yourself before any --as-is")?;
+                check(&raw, raw_bytes).await?;
             }
             let volume = claims.make_unfilled(&claimed, raw_bytes).await?;
             let digest = self.copy_in_and_index(&raw, &volume).await?;
@@ -91,7 +128,8 @@ impl Operator {
             let mut bytes = vec![0; length];
             file.read_exact_at(&mut bytes, offset).map(|()| bytes).with_context(|| format!("can't read {shown}"))
         };
-        let next_data = async |offset| Ok(blockpool_array::next_data(file, offset..size_bytes));
+        let holes = Holes::of(file).with_context(|| format!("can't flush {shown}"))?;
+        let next_data = async |offset| Ok(holes.next_data(file, offset..size_bytes));
         self.check_content(content, shown, size_bytes, next_data, read).await
     }
 
@@ -129,7 +167,11 @@ impl Operator {
         let compare = async {
             let head = self.heads_of(*id).await?.current().context("its folder is lost or old")?.clone();
             let view = open_closed(&self.array, *id, &head).await?;
-            self.bars.while_checking(name, compare_home(&self.array, &view)).await.map(|()| Some(head.base))
+            let origin = self.origin_of(&view).await;
+            self.bars
+                .while_checking(name, compare_home(&self.array, &view, origin.as_ref()))
+                .await
+                .map(|()| Some(head.base))
         };
         compare.await.map_err(|why| {
             anyhow!(
@@ -181,9 +223,15 @@ impl Operator {
 }
 
 /// As a claim records it.
-pub(super) fn import_command(path: &Path, content: Content) -> Result<String> {
+pub(super) fn import_command(path: &Path, declared: &Declared) -> Result<String> {
     let path = if path == STANDARD_INPUT { path.display().to_string() } else { path_in_command(path)? };
-    Ok(format!("image import NAME {path}{}", content.option()))
+    let Declared { content, format, size_bytes, sha256 } = declared;
+    let options = [
+        format.map(|format| format!(" --format {format}")),
+        size_bytes.map(|bytes| format!(" --size {bytes}B")),
+        sha256.as_ref().map(|sha256| format!(" --sha256 {sha256}")),
+    ];
+    Ok(format!("image import NAME {path}{}{}", content.option(), String::from_iter(options.into_iter().flatten())))
 }
 
 /// Tells whether a path leads to this file's content, also through another mount or device.

@@ -10,9 +10,10 @@ use super::last_head::{Heads, heir_of};
 use super::{Operator, notice};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::{Draft, Mishap, identity_link};
-use blockpool_block::{DiskRecord, Volume, VolumeId};
+use blockpool_block::{DiskRecord, Image, Volume, VolumeId};
 use blockpool_cluster::etcd::{Claim, Fate, Name, Named, Stage};
 use blockpool_disk::{Head, Tenure};
+use blockpool_store::View;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
@@ -124,7 +125,7 @@ impl Operator {
             .bars
             .while_checking(&disk.name, async {
                 let view = open_closed(&self.array, disk.id, &head).await?;
-                compare_home(&self.array, &view).await?;
+                compare_home(&self.array, &view, self.checkable_origin(&view).await?.as_ref()).await?;
                 // A VM will get all of the volume, also a part whose growth a reopen has given up.
                 let whole = Volume { size_bytes: self.array.present_size(home).await?, ..home.clone() };
                 self.ensure_zeros(&whole, view.description().size_bytes).await
@@ -170,9 +171,16 @@ impl Operator {
             "a volume can't hold its snapshots; delete those that `blockpool disk snapshots {}` lists",
             disk.name
         );
+        let origin = self.checkable_origin(&view).await?;
         let volume = draft.volume(view.description().size_bytes);
         self.array.create(&volume).await?;
-        copy_to_volume(&self.array, &view, &volume, &self.byte_bar("filling", volume.size_bytes)).await
+        copy_to_volume(&self.array, &view, origin.as_ref(), &volume, &self.byte_bar("filling", volume.size_bytes)).await
+    }
+
+    /// Without the image's digest, nothing would show that the volume gets other blocks than the disk has had.
+    async fn checkable_origin(&self, view: &View) -> Result<Option<Image>> {
+        let origin = self.origin_of(view).await;
+        origin.iter().try_for_each(|origin| self.ensure_has_digest(origin)).map(|()| origin)
     }
 
     /// False if the disk has been used since it had the closed head `read`. Any failure to make its heir may then be due

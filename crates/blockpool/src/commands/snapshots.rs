@@ -126,13 +126,17 @@ impl Operator {
 
     /// The damaged blocks of the view's image that it has not overwritten. This reads the whole image.
     pub(super) async fn count_unreadable_in_image(&self, view: &View) -> Result<u64> {
-        let Some(origin) = &view.description().origin else { return Ok(0) };
-        // The image may have been indexed since.
-        let listed = self.image(&origin.volume.name).await.ok().filter(|listed| listed.id == origin.id);
-        let origin = Image { index: origin.index.or(listed.and_then(|it| it.index)), ..origin.clone() };
+        let Some(origin) = self.origin_of(view).await else { return Ok(0) };
         let storage = Storage::of(&self.array);
         let bad = CheckedImage::open(&storage, &origin).await?.bad_blocks().await;
         Ok(unreadable_in_image(&storage, view, &bad).await.iter().map(|range| range.end - range.start).sum())
+    }
+
+    /// With the digest that the image may have got since the folder was written.
+    pub(super) async fn origin_of(&self, view: &View) -> Option<Image> {
+        let origin = view.description().origin.as_ref()?;
+        let listed = self.image(&origin.volume.name).await.ok().filter(|listed| listed.id == origin.id);
+        Some(Image { index: origin.index.or(listed.and_then(|it| it.index)), ..origin.clone() })
     }
 
     /// Gives its pinned name.

@@ -3,11 +3,21 @@
 //! A lease would tell that too. But NFS 4 refuses one for other reasons, and it would count the hosts' own handles.
 
 use anyhow::{Result, bail};
+use procfs::FromRead;
+use procfs::process::{MMPermissions, MMapPath, MemoryMap, MemoryMaps};
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use std::fs;
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::Duration;
+
+/// A process's mappings can't be read while it waits for a mount that hangs. One that is only busy answers far sooner.
+const MAPPINGS_WITHIN: Duration = Duration::from_secs(10);
+
+/// A file's device and inode.
+type Identity = (u32, u32, u64);
 
 /// Only for a regular file. This command's callers don't count, since they know whether they have finished. Nor does
 /// blockpool, which keeps a released volume open for a while.
@@ -29,16 +39,40 @@ pub(super) fn ensure_no_writer(start: impl AsFd, path: &Path, shown: &str) -> Re
         let Ok(program) = fs::read_link(process.join("exe")) else { continue };
         let (name, pid) = (program.file_name().unwrap_or_default(), process.file_name().unwrap_or_default());
         let is_ours = name.as_encoded_bytes().starts_with(b"blockpool") || Some(&program) == own_program.as_ref();
-        if !is_ours && writing_descriptors(&process).any(|number| !inherited.contains(&number)) {
-            let (name, pid) = (name.display(), pid.display());
-            bail!("{name} (process {pid}) has {shown} open for writing; wait until it has ended");
+        if is_ours {
+            continue;
+        }
+        let (name, pid) = (name.display(), pid.display());
+        let has_handle = writing_descriptors(&process).any(|number| !inherited.contains(&number));
+        match if has_handle { Some(true) } else { has_mapping_for_writing(&process, file) } {
+            Some(false) => {}
+            Some(true) => bail!("{name} (process {pid}) has {shown} open for writing; wait until it has ended"),
+            None => bail!("can't tell whether {name} (process {pid}) writes {shown}, since it hangs; end it, or wait"),
         }
     }
     Ok(())
 }
 
+/// A shared mapping outlives its handle. None if the process doesn't show its mappings in time.
+fn has_mapping_for_writing(process: &Path, file: Identity) -> Option<bool> {
+    // Btrfs and overlayfs name another device here than they do in a file's status.
+    let is_file = move |map: &MemoryMap| {
+        (map.dev.0.cast_unsigned(), map.dev.1.cast_unsigned(), map.inode) == file
+            || map.inode == file.2 && matches!(&map.pathname, MMapPath::Path(path) if identity(CWD, path) == Some(file))
+    };
+    let (maps, (answer, answered)) = (process.join("maps"), mpsc::channel());
+    std::thread::spawn(move || {
+        // The library takes only UTF-8, and any file that is mapped may have another name.
+        let text = fs::read(maps).unwrap_or_default();
+        let maps = MemoryMaps::from_read(String::from_utf8_lossy(&text).as_bytes()).into_iter().flatten();
+        let mut writable = maps.filter(|map| map.perms.contains(MMPermissions::WRITE | MMPermissions::SHARED));
+        _ = answer.send(writable.any(|map| is_file(&map)));
+    });
+    answered.recv_timeout(MAPPINGS_WITHIN).ok()
+}
+
 /// It asks no server, since another program's file may be on a mount that hangs.
-fn identity(start: impl AsFd, path: &Path) -> Option<(u32, u32, u64)> {
+fn identity(start: impl AsFd, path: &Path) -> Option<Identity> {
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
     let found = statx(start, path, flags, StatxFlags::TYPE | StatxFlags::INO).ok()?;
     let is_file = FileType::from_raw_mode(found.stx_mode.into()).is_file();

@@ -46,6 +46,10 @@ pub(crate) fn of_disk(disk: &Disk) -> DiskStatus {
         short_of_copies: state.serving().is_some_and(|it| disk.peers.borrow().flaws(now, it.head.peers()).missing > 0),
         throttled: state.serving().and_then(|owner| owner.throttled),
         has_failed_reads: troubles.read_failed_at.is_some_and(|at| now.since(at) < FAILED_READ_SHOWS_FOR),
+        unchecked_bytes: state
+            .serving()
+            .and_then(|owner| owner.view())
+            .map_or(0, |it| it.description().unchecked_bytes()),
         is_held_up: troubles.of_serving().is_some(),
         trouble: troubles.of_serving().or_else(|| troubles.of_upkeep(state.head())),
     }

@@ -29,6 +29,9 @@ pub struct DiskStatus {
     pub is_held_up: bool,
     /// A client on this host has lately asked for a block that is damaged or unreadable (D1).
     pub has_failed_reads: bool,
+    /// As its owner: at most this much of its adopted volume has no fingerprints yet (D13).
+    #[serde(default)]
+    pub unchecked_bytes: u64,
 }
 
 impl DiskStatus {

@@ -191,7 +191,12 @@ fn a_disk_whose_folder_is_lost_old_or_damaged_is_deleted() {
         if harm == "old" {
             fs::rename(backup, &folder).unwrap();
         }
-        cluster.ok(&format!("disk delete {name}"));
+        let mut delete = format!("disk delete {name}");
+        if (harm, layout) == ("damaged", "--layered") {
+            assert!(cluster.fails(&delete).contains("can't tell whether disk damaged--layered has snapshots"));
+            delete += " --force";
+        }
+        cluster.ok(&delete);
         assert!(!folder.exists() && !cluster.volumes_dir().join(name).exists(), "{name}");
     }
     assert_no_disks(&cluster);

@@ -2,6 +2,7 @@
 
 use crate::harness::{Cluster, MIB, Run, libnbd, program, random_bytes, wait_until};
 use blockpool_block::{HostId, Incarnation};
+use blockpool_cluster::etcd::Etcd;
 use blockpool_cluster::links::{HostClient, Lane, dial};
 use blockpool_cluster::tls::Credentials;
 use blockpool_config::Config;
@@ -94,6 +95,10 @@ async fn a_lost_certificate_is_revoked_by_its_copy_and_none_that_is_in_use() {
     cluster.ok(&revoke);
     cluster.ok(&revoke);
     assert!(!is_answered(&cluster, 0, &lost).await && is_answered(&cluster, 0, &kept).await);
+    // A command checks the hosts that it calls against the list too.
+    let etcd = Etcd::connect(&config(&cluster, 0).etcd.urls().unwrap(), &kept).await.unwrap();
+    blockpool::commands::Operator::with_etcd(&config(&cluster, 0), etcd, kept.clone()).await.unwrap();
+    assert!(kept.gate.revoked().contains(&lost.serial().unwrap()));
 
     for (whose, words) in [
         ("host-1".to_owned(), "blockpool forget host-1"),

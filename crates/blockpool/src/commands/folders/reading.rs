@@ -6,7 +6,7 @@ use super::image::{CheckedImage, PAGES_AT_ONCE};
 use super::storage::Storage;
 use anyhow::{Result, bail, ensure};
 use blockpool_array::Array;
-use blockpool_block::{Block, BlockAddr, BlockRange, DiskId, Volume};
+use blockpool_block::{Block, BlockAddr, BlockRange, DiskId, Image, Volume};
 use blockpool_disk::{Head, Tenure};
 use blockpool_pool::index::ENTRIES;
 use blockpool_store::{self as store, Content, Export, PageCache, Piece, Purpose, View};
@@ -51,8 +51,8 @@ pub async fn own_first_block(array: &Array, view: &View) -> Result<Vec<u8>> {
     Ok(block.transpose()?.map(|block| block.to_vec()).unwrap_or_default())
 }
 
-/// Fails unless a plain disk's home volume holds all of the disk (D13).
-pub async fn compare_home(array: &Array, view: &View) -> Result<()> {
+/// Fails unless a plain disk's home volume holds all of the disk (D13). `origin` is the view's, with its digest.
+pub async fn compare_home(array: &Array, view: &View, origin: Option<&Image>) -> Result<()> {
     let Some(home) = view.description().home.as_ref().filter(|_| view.is_written_back()) else {
         bail!("its volume lacks some of its writes");
     };
@@ -60,7 +60,7 @@ pub async fn compare_home(array: &Array, view: &View) -> Result<()> {
     let report = store::check(&storage, view).await?;
     let mut differs = report.unreadable_blocks > 0 || report.damaged_files.contains(&home.volume.name);
     // The map has no fingerprints for what the volume has from the image.
-    if let Some(origin) = &view.description().origin {
+    if let Some(origin) = origin {
         let image = CheckedImage::open_or_copy(&storage, origin, Some(&home.volume)).await?;
         let bad = image.at(&home.volume).bad_blocks().await;
         differs |= !unreadable_in_image(&storage, view, &bad).await.is_empty();
@@ -80,9 +80,15 @@ pub async fn unreadable_in_image(storage: &Storage, view: &View, bad: &[BlockRan
 }
 
 /// Fills and flushes a volume that reads as zeros, and that no host uses.
-pub async fn copy_to_volume(array: &Array, view: &View, volume: &Volume, bar: &ProgressBar) -> Result<()> {
+pub async fn copy_to_volume(
+    array: &Array,
+    view: &View,
+    origin: Option<&Image>,
+    volume: &Volume,
+    bar: &ProgressBar,
+) -> Result<()> {
     let storage = Storage::of(array);
-    let image = CheckedImage::open_if_any(&storage, view.description().origin.as_ref()).await?;
+    let image = CheckedImage::open_if_any(&storage, origin).await?;
     let (mut reader, filling) = (Reader::new(&storage, Export::new(view), image), Filling::of(array, volume));
     while let Some(blocks) = reader.next().await {
         blocks.last().inspect(|(range, _)| bar.set_position(range.end * BLOCK));

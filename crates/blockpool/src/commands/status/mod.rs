@@ -25,6 +25,8 @@ pub struct Status {
     pub replicas: usize,
     pub images: usize,
     pub disks: BTreeMap<&'static str, usize>,
+    /// At most this much of adopted volumes has no fingerprints yet. A disk that can't tell counts in full.
+    pub unchecked_bytes: u64,
     pub totals: Totals,
     pub hosts: Vec<HostRow>,
     /// The worst first.
@@ -176,6 +178,7 @@ impl Operator {
             replicas,
             images: names.iter().filter(|name| matches!(name.named, Named::Image(_))).count(),
             disks: count_by_state(&disks),
+            unchecked_bytes: disks.iter().map(|disk| disk.unchecked_bytes.unwrap_or(disk.size_bytes)).sum(),
             totals: Totals::of_cluster(&hosts, &disks),
             hosts,
             problems,

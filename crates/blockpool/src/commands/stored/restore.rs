@@ -16,7 +16,7 @@ use crate::commands::image_names::UsedName;
 use crate::commands::import::import_command;
 use crate::commands::limits::{KEPT_NAME_CHARS, check_name, check_size};
 use crate::commands::overlays::refers_to;
-use crate::commands::{Content, NameReuse, Operator, notice};
+use crate::commands::{Declared, NameReuse, Operator, notice};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::Image;
 use blockpool_cluster::etcd::{Claim, Claimed, Named};
@@ -225,7 +225,7 @@ async fn find_or_restore_image(operator: &Operator, restore: &Restore, disk: &St
             notice(&format!("{differs}, so the disk gets its own copy of the sound blocks"));
             return Ok(None);
         }
-        match operator.import_image_with(name, &file, Content::AsItIs, reuse).await {
+        match operator.import_image_with(name, &file, &Declared::AS_IT_IS, reuse).await {
             Err(error) if error.is::<UsedName>() && *name == names[0] => continue,
             Err(error) if error.is::<Contested>() || error.is::<AlreadyExists>() => {
                 if !await_import(operator, name, &file).await? {
@@ -244,7 +244,7 @@ async fn find_or_restore_image(operator: &Operator, restore: &Restore, disk: &St
 /// A restore of another clone of the image takes this one's import for an interrupted one, and does it instead.
 /// False if some other command has the name.
 async fn await_import(operator: &Operator, name: &str, file: &Path) -> Result<bool> {
-    let (command, mut claimed_at, mut has_said) = (import_command(file, Content::AsItIs)?, Instant::now(), false);
+    let (command, mut claimed_at, mut has_said) = (import_command(file, &Declared::AS_IT_IS)?, Instant::now(), false);
     loop {
         match operator.etcd.name(name).await?.map(|found| found.named) {
             Some(Named::Claimed(claim)) if is_same_command(&claim.command, &command) => claimed_at = Instant::now(),

@@ -11,9 +11,6 @@ use std::io::{BufRead, BufReader, Read, Seek};
 use std::os::fd::AsRawFd;
 use std::process::{ChildStdout, Command, Stdio};
 
-/// By qemu-img's names. A format may be added only with all the ways in which it names other files.
-pub const FORMATS: &[&str] = &["qcow2", "vmdk", "vhdx", "vpc", "vdi"];
-
 /// The exit codes of `qemu-img check` for a sound file, for one that only wastes space, and for a format with no check.
 const NO_DAMAGE_FOUND: &[i32] = &[0, 3, 63];
 /// A damaged file can get a line for each of its clusters.
@@ -28,11 +25,10 @@ struct Extent {
     data: bool,
 }
 
-/// Unless the format `is_declared` by the file's name, the file may be a raw disk whose guest wrote the header.
-pub fn to_raw(format: &str, is_declared: bool, as_is: &str, source: &File, raw: &File, bars: Bars) -> Result<()> {
+pub fn to_raw(format: &str, source: &File, raw: &File, bars: Bars) -> Result<()> {
     let needs_others = format!(
         "this {format} file depends on another file, and blockpool follows no name in a header; if clients are to see \
-         these very bytes, {as_is}; else get the whole disk in one file from whoever made it"
+         these very bytes, import them uncompressed with --as-is; else get the whole disk in one file from whoever made it"
     );
     let layout = Layout::of(format, source)?;
     ensure!(layout.opens_alone()?, "{needs_others}");
@@ -50,8 +46,10 @@ pub fn to_raw(format: &str, is_declared: bool, as_is: &str, source: &File, raw: 
     check_size(disk_bytes)?;
 
     // qemu-img would read what is missing at the end as zeros.
-    let check = qemu_img(&["check", "--output=json", image], NO_DAMAGE_FOUND, serde_json::from_reader);
-    let check: Value = check.with_context(|| format!("this {format} file is damaged"))?.unwrap_or_default();
+    let check = qemu_img(&["check", "--output=json", image], NO_DAMAGE_FOUND, |report| {
+        report.lines().map_while(Result::ok).count()
+    });
+    check.with_context(|| format!("this {format} file is damaged"))?;
     let extents: Vec<Extent> = qemu_img(&["map", "--output=json", image], &[0], serde_json::from_reader)??;
     let ends = extents.iter().filter(|it| it.data).filter_map(|it| Some(it.offset?.saturating_add(it.length)));
     let data_end = ends.max().unwrap_or(0);
@@ -59,13 +57,6 @@ pub fn to_raw(format: &str, is_declared: bool, as_is: &str, source: &File, raw: 
         || layout.ends_inside_qcow2_cluster()?
         || layout.ends_inside_vhdx_block(disk_bytes)?;
     ensure!(!is_cut, "this {format} file is cut short");
-    let used_end = data_end.max(check["image-end-offset"].as_u64().unwrap_or(0));
-    ensure!(
-        is_declared || !layout.has_data_beyond(used_end)?,
-        "it begins like a {format} file, but has data beyond that file's end, as a raw disk may; if it is one, \
-         {as_is}; if you know that it is none, import it from a file whose name ends in .{}",
-        suffix_of(format)
-    );
 
     let bar = bars.bar("converting", 100, "{prefix} [{wide_bar}] {pos}%, {eta} left");
     qemu_img(&["convert", "-p", "-O", "raw", image, &path_of(raw)?], &[0], |progress| {
@@ -75,10 +66,6 @@ pub fn to_raw(format: &str, is_declared: bool, as_is: &str, source: &File, raw: 
     bar.finish_and_clear();
     notice(&format!("importing the disk that this {format} file holds"));
     Ok(())
-}
-
-pub fn suffix_of(format: &str) -> &str {
-    if format == "vpc" { "vhd" } else { format }
 }
 
 fn path_of(file: &File) -> Result<String> {

@@ -18,8 +18,6 @@ pub struct Layout<'a> {
 }
 
 struct Vhdx {
-    /// Of its log and its regions.
-    end_of_tables: u64,
     /// Each entry of the block table that has a place, with its row.
     entries: Vec<(u64, u64)>,
     block_bytes: u64,
@@ -112,24 +110,6 @@ impl<'a> Layout<'a> {
         Ok(false)
     }
 
-    /// Whether the file has more than its format accounts for. `used_end` is the end of all that qemu-img has reported.
-    pub fn has_data_beyond(&self, used_end: u64) -> Result<bool> {
-        let end = match self.format {
-            "vdi" => {
-                let (data, block_bytes, blocks) = (self.little(344, 4)?, self.little(376, 4)?, self.little(388, 4)?);
-                data + block_bytes * blocks
-            }
-            "vpc" => {
-                let last = self.last_filled(0)?.unwrap_or(0) / SECTOR * SECTOR;
-                return Ok(last >= used_end && self.bytes(last, 8)? != b"conectix");
-            }
-            "vhdx" => self.end_of_vhdx()?,
-            "vmdk" => self.end_of_vmdk_tables_and_stream()?,
-            _ => 0,
-        };
-        Ok(self.last_filled(end.max(used_end))?.is_some())
-    }
-
     /// qemu-img's own check misses a cut in the last blocks of some disks.
     pub fn ends_inside_vhdx_block(&self, disk_bytes: u64) -> Result<bool> {
         const STATE_MASK: u64 = 7;
@@ -138,7 +118,7 @@ impl<'a> Layout<'a> {
         if self.format != "vhdx" {
             return Ok(false);
         }
-        let Vhdx { entries, block_bytes, sector_bytes, .. } = self.vhdx()?;
+        let Vhdx { entries, block_bytes, sector_bytes } = self.vhdx()?;
         // After so many blocks' rows comes their bitmap's.
         let run = SECTORS_PER_BITMAP * sector_bytes / block_bytes.max(1);
         let mut blocks = entries.iter().filter(|(row, entry)| row % (run + 1) != run && entry & STATE_MASK == PRESENT);
@@ -148,28 +128,17 @@ impl<'a> Layout<'a> {
         }))
     }
 
-    fn end_of_vhdx(&self) -> Result<u64> {
-        let Vhdx { end_of_tables, entries, block_bytes, .. } = self.vhdx()?;
-        let ends = entries.iter().map(|(_, entry)| (entry / MIB * MIB).saturating_add(block_bytes));
-        Ok(ends.fold(end_of_tables, u64::max))
-    }
-
     /// qemu-img gives no places in a VHDX. GUIDs are told by their first part.
     fn vhdx(&self) -> Result<Vhdx> {
         const SECTOR_SIZE: u64 = 0x8141_bf1d;
-        const HEADERS: [u64; 2] = [64 << 10, 128 << 10];
         const REGIONS: u64 = 192 << 10;
         const BLOCK_TABLE: u64 = 0x2dc2_7766;
         const METADATA: u64 = 0x8b7c_a206;
         const PARAMETERS: u64 = 0xcaa1_6737;
         let rows = |first: u64, count: u64| (0..count).map(move |row| first + 32 * row);
-        let (mut end, mut entries, mut block_bytes, mut sector_bytes) = (MIB, Vec::new(), 0, SECTOR);
-        for header in HEADERS {
-            end = end.max(self.little(header + 72, 8)?.saturating_add(self.little(header + 68, 4)?));
-        }
+        let (mut entries, mut block_bytes, mut sector_bytes) = (Vec::new(), 0, SECTOR);
         for region in rows(REGIONS + 16, self.little(REGIONS + 8, 2)?) {
             let (start, length) = (self.little(region + 16, 8)?.min(self.length), self.little(region + 24, 4)?);
-            end = end.max(start + length);
             if self.little(region, 4)? == BLOCK_TABLE {
                 for part in (0..length).step_by(MIB as usize) {
                     let table = self.bytes(start + part, MIB)?;
@@ -187,35 +156,7 @@ impl<'a> Layout<'a> {
                 }
             }
         }
-        Ok(Vhdx { end_of_tables: end, entries, block_bytes, sector_bytes })
-    }
-
-    /// In a compressed VMDK each grain and each later table follows a marker that gives its length.
-    fn end_of_vmdk_tables_and_stream(&self) -> Result<u64> {
-        const HAS_MARKERS: u64 = 1 << 17;
-        let (flags, capacity, mut end) = (self.little(8, 4)?, self.sectors(12)?, self.sectors(64)?);
-        while flags & HAS_MARKERS != 0 && end.saturating_add(16) <= self.length {
-            let (value, grain_bytes, kind) = (self.sectors(end)?, self.little(end + 8, 4)?, self.little(end + 12, 4)?);
-            end = match (grain_bytes, kind) {
-                (0, 1..=3) => (end + SECTOR).saturating_add(value),
-                (1.., _) if value < capacity => (end + 12 + grain_bytes).next_multiple_of(SECTOR),
-                _ => break,
-            };
-        }
-        Ok(end)
-    }
-
-    /// The last byte from there on that is not zero.
-    fn last_filled(&self, from: u64) -> Result<Option<u64>> {
-        let mut end = self.length;
-        while end > from {
-            let start = end.saturating_sub(MIB).max(from);
-            if let Some(last) = self.bytes(start, end - start)?.iter().rposition(|byte| *byte != 0) {
-                return Ok(Some(start + last as u64));
-            }
-            end = start;
-        }
-        Ok(None)
+        Ok(Vhdx { entries, block_bytes, sector_bytes })
     }
 
     /// Fewer at the file's end.

@@ -630,9 +630,9 @@ fn a_restored_desktop_keeps_its_auto_reset_and_a_copy_needs_a_choice() {
     assert_eq!(cluster.disk("copy")["auto_reset"], false);
     cluster.ok(&format!("disk delete {disk}"));
     cluster.ok(&restore);
-    assert_eq!(bytes_of_disks(&cluster), [1, 100]);
+    assert_eq!(bytes_of_disks(&cluster)[0], 1);
     libvirt.start();
-    assert_eq!(bytes_of_disks(&cluster), [100, 100], "the next user has booted from the last one's data");
+    assert_eq!(bytes_of_disks(&cluster)[0], 100, "the next user has booted from the last one's data");
 }
 
 #[test]

@@ -1,0 +1,34 @@
+# Imports that guess nothing
+
+## The problem
+
+0.3.0 chose a file's format by its first bytes, which a guest can write. To limit the harm it walked each format's tables to see whether data lay beyond their end, and made an exception of `.raw`.
+A raw disk of 64 MiB with a qcow2 file and zeros in it still became a disk of 4 MiB. A Bochs image passed for raw, half a pipe passed for a disk, and a file that its file system called a hole became zeros.
+The scripts are in [regressions/discarding](../crates/lab/tests/regressions/discarding).
+
+## The format
+
+The suffixes or `--format` decide, and the content can only refuse. That deleted the search for data beyond the end of five formats.
+
+The price is that Ubuntu's cloud images, which are qcow2 files named `.img`, need `--format qcow2`. Treating `.img` as "guess" was rejected, since raw disks have that name too. The refusal gives the option to type.
+`--format` is written like the suffixes, as in `qcow2.xz`, so one option and one parser serve a pipe too.
+
+## Whether it is whole
+
+Containers and compressed streams show a cut, and a raw pipe can't, so it needs `--size` or `--sha256`. A parallel compressor's output that ends between two streams also looks whole. So does a file whose writer on another machine has paused. Only a checksum or a size shows those.
+
+## Holes
+
+| Option | Result |
+|---|---|
+| Read every hole | Always right, but a thin image of 1 TiB takes as long as a full one |
+| Flush first | It ends the cases that ZFS has had, in which dirty data was reported as a hole. It does nothing for a file system that goes on lying |
+| **Flush, and compare the reported data with the allocated size** | If more is allocated than the data explains, all of the file is read. A preallocated file, or parity on RAID-Z, costs only that time |
+
+This is no proof. A file system that compresses could hide a false hole in the difference, and so could any within the allowance of 16 KiB and 1/256.
+The doubt lasts for the command. Hosts that later fingerprint a plain disk's volume rely on the flush, and so does qemu-img for the temporary copy that it converts.
+
+## A writer through a mapping
+
+A shared mapping outlives its handle, so the command also reads `/proc/PID/maps`. The prototype matched text, and had no time limit, although that read waits while the process hangs on a mount. It now runs in a thread, and 10 s of silence refuses the import.
+The procfs crate parses only UTF-8, so the text is converted first. Btrfs and overlayfs name another device there than `stat` does, so the mapped path is looked at too if the inode's number matches. Those two were not tried.
