@@ -5,5 +5,5 @@ clockless='package(/^blockpool-(block|disk|fuzz|host|pool|sim|store|workload)$/)
 check='binary(check)'
 nfs='test(/^nfs::every_scene/)'
 commands='binary(interrupted_commands)'
-# These judge how long something takes.
-timed='test(::timed::) | test(the_latency_and_the_ceiling_are_what_they_are_set_to)'
+# These judge how long something takes, or need the programs that scripts/build-releases makes meanwhile.
+timed='test(::timed::) | test(upgrading::site_of_0_3_0) | test(the_latency_and_the_ceiling_are_what_they_are_set_to)'
