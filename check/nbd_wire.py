@@ -10,6 +10,8 @@ FUA, NO_HOLE = 1, 2
 OPTION_EXPORT_NAME, OPTION_GO, OPTION_STRUCTURED = 1, 7, 8
 REQUEST, SIMPLE_REPLY = 0x25609513, 0x67446698
 EPERM = 1
+# As libnbd does, so that a host does not take this process for a relay whose reader may come back.
+ASK_FOR_BLOCK_SIZE = struct.pack(">HH", 1, 3)
 
 
 class Connection:
@@ -28,7 +30,7 @@ class Connection:
             writer.write(struct.pack(">I", 3))
             if structured:
                 await connection._option(OPTION_STRUCTURED, b"")
-            await connection._option(OPTION_GO, struct.pack(">I", len(export)) + export.encode() + b"\0\0")
+            await connection._option(OPTION_GO, struct.pack(">I", len(export)) + export.encode() + ASK_FOR_BLOCK_SIZE)
         except BaseException as error:
             writer.transport.abort()
             raise OSError("hung up in the handshake") if isinstance(error, EOFError) else error

@@ -9,11 +9,10 @@ The models that made and tested the fixes read these gaps in the code. None has 
 | Exports | One that has ended at a rescue could still be followed by an older one, if a taker can't list the folder. So could one of an adopted volume without fingerprints whose guest has just rewritten a block with the same bytes |
 | Copies of the array | With the site's own etcd, `recover` can't tell an old one |
 | Revocation | NBD clients don't check a server against the revocations. Nor do commands check a site's own etcd, which gives them the list |
-| Readers | One may reconnect to other content if its VM migrates or is saved while its daemon is down. A copy with several connections may be short if an interrupted resize has left the old size in etcd |
+| Readers | A VM with a plain name, which 0.3.0 has started or which got it by hand, may reconnect to other content if it migrates or is saved while its daemon is down. [Pinned names](pinned-names.md) end that for all others |
 | Upgrades | A clone without a digest that the preview has upgraded is not served. A slow copy of 0.2.0's array in which blocks were only overwritten passes |
 | Saved VMs | A used save may come back if a restored VM gets a disk by `virsh` itself, writes only to that, and its host dies before the watcher has seen it. A save made without etcd stops protecting what it reads if its host reboots first |
 | Mounts | A replica that keeps being refreshed could gain a silent newcomer's visit, and so count as confirmed |
-| Drives | Notes of readers from before an upgrade list no sockets, so a second idle drive may read on in new content |
 
 ## Looked into, and left
 
@@ -24,7 +23,7 @@ The models that made and tested the fixes read these gaps in the code. None has 
 | A host that is frozen just after reading its fence mark can still send that write | Any check can be followed by a freeze, so only the array could refuse the write, and a shared mount can't. It takes a false report that the host is off |
 | A peer that is paused while etcd is full never rejoins | Not there. On two real hosts the guest's writes went on as soon as the peer did, and the peer was a member again once etcd had room |
 | A second start takes and auto-resets the disks of a VM whose whole host is frozen or cut off, or whose daemon and watcher are both dead | Nothing tells that from a dead host, whose desktops must start with no fence. The old copy writes nothing afterwards |
-| Nothing locks a plain disk's volume while its daemon is down. A copy with several connections may be short if an interrupted resize has left the old size in etcd | Not tried. The lock guards against a QEMU that is started on the volume by mistake. It would need a process that outlives the service, for every kind of client |
+| Nothing locks a plain disk's volume while its daemon is down. | Not tried. The lock guards against a QEMU that is started on the volume by mistake. It would need a process that outlives the service, for every kind of client |
 | `handover --to` has no guard if the source's daemon dies within a second of the source's first new write | The destination asks once a second. The command is the operator's word that the source has not run |
 | `disk release` ignores a saved VM and an overlay | It discards nothing: the volume has the same bytes, and the save or the overlay can be pointed at it |
 | A power cut within a second of a disk-only snapshot leaves its overlay unmarked | libvirt calls no hook for that snapshot. The disk stays attached, so rollouts wait, and the next boot with the overlay sets the mark. Only a reset after a detach or with `--force` hits it |

@@ -2,5 +2,6 @@
 
 pub mod etcd;
 pub mod links;
+pub mod pins;
 pub mod socket;
 pub mod tls;

@@ -7,6 +7,7 @@ use super::mailbox::{Event, Mailbox};
 use super::opened::{Opened, Opening};
 use blockpool_block::{Attachment, DiskId, DiskRecord, HostId, Image, Volume, VolumeName};
 use blockpool_cluster::etcd::{Etcd, EtcdError, Named};
+use blockpool_cluster::pins::{Pin, pinned_disk};
 use blockpool_disk::{Command, CommandError, Head, Outcome, Tenure};
 use blockpool_host::Export;
 use blockpool_nbd::{DirtyBitmap, ExportInfo, Exports};
@@ -20,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 /// Outlasts an election in etcd. One follows the death of a host that led it, just when that host's VMs are started
 /// elsewhere, and QEMU doesn't start if its first connection is refused.
 const WAIT_FOR_NEWS: Duration = Duration::from_secs(30);
-/// A disk that takes longer to describe itself may be waiting. Its client is let in, and waits with its first request.
+/// A disk that takes longer to describe itself may be waiting. Its writer is let in, and waits with its first request.
 const DESCRIBE_WITHIN: Duration = Duration::from_millis(500);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const LOOK_FOR_END_EVERY: Duration = Duration::from_secs(1);
@@ -57,6 +58,9 @@ enum Reading {
     /// With a head that etcd has had. An old one is safe, since the host checks a token at each request (A4).
     Disk(DiskRecord, Option<Box<Head>>),
 }
+
+/// A disk's answer to a look-up, if it has given one.
+type Answer = Option<Result<Outcome, CommandError>>;
 
 enum Refusal {
     Final(String),
@@ -103,7 +107,7 @@ impl Catalog {
         self.check_record(record);
     }
 
-    /// In the background. An interrupted resize, revert or reset leaves the record's size old, and guesses go by that.
+    /// In the background. An interrupted resize, revert or reset leaves the record's size old, and writers' guesses go by that.
     fn check_record(&self, record: DiskRecord) {
         let catalog = self.clone();
         tokio::spawn(timeout(WAIT_FOR_NEWS, async move {
@@ -164,21 +168,25 @@ impl Catalog {
     }
 
     async fn try_to_open(&self, name: &str, asked: &str) -> Result<(ExportInfo, Opened), Refusal> {
+        let is_writer = asked[name.len()..].starts_with('@');
         match self.etcd.name(name).await.map(|found| found.map(|it| it.named)) {
             Ok(Some(Named::Image(image))) => {
                 self.state().seen.insert(name.into(), Reading::Image(image.clone()));
                 self.open_image(image, asked).map_err(Refusal::Final)
             }
-            Ok(Some(Named::Disk(record))) => self.find_disk(record, asked, None).await,
+            Ok(Some(Named::Disk(record))) if is_writer => self.find_for_writer(record, asked, None).await,
+            Ok(Some(Named::Disk(record))) => self.find_for_reader(record, asked).await,
             Err(error) if error.is_transient() => {
                 let earlier = self.state().seen.get(name).cloned();
                 match earlier {
+                    Some(Reading::Disk(record, _)) if is_writer => {
+                        self.find_for_writer(record, asked, Some(error)).await
+                    }
                     Some(Reading::Disk(record, head)) => {
-                        // A reader waits for the disk's description. With a head, the host can ask the owner for that.
-                        if let Some(head) = head.filter(|_| !asked.contains('@')) {
-                            self.mailbox.command(record.id, Command::Learn(head)).await;
-                        }
-                        self.find_disk(record, asked, Some(error)).await
+                        // Only a look-up shows the snapshots.
+                        let question = if snapshot_in(asked).is_some() { Command::LookUp } else { Command::Guess };
+                        let answer = self.ask_with(record.id, head, question).await;
+                        self.open_as_answered(record, asked, answer, "etcd")
                     }
                     Some(Reading::Image(image)) => self.open_image(image, asked).map_err(|_| error.into()),
                     None => Err(error.into()),
@@ -191,30 +199,44 @@ impl Catalog {
         }
     }
 
+    /// A reader is told only a size that the disk itself has given, since it may copy that much and no more (D16).
+    async fn find_for_reader(&self, record: DiskRecord, asked: &str) -> Result<(ExportInfo, Opened), Refusal> {
+        let mut answer =
+            timeout(DESCRIBE_WITHIN, self.mailbox.command(record.id, Command::LookUp)).await.ok().flatten();
+        if !is_final(&answer) {
+            let witnessed = self.etcd.witness(record.id).await.ok().flatten().map(|it| it.head);
+            let head = self.remember_disk(record.clone(), witnessed);
+            answer = self.ask_with(record.id, head.map(Box::new), Command::LookUp).await;
+        }
+        self.open_as_answered(record, asked, answer, "its owner or the array")
+    }
+
+    /// With a head that etcd has had, the host can ask the disk's owner, and needs no answer from the array.
+    async fn ask_with(&self, disk: DiskId, head: Option<Box<Head>>, question: Command) -> Answer {
+        if let Some(head) = head {
+            self.mailbox.command(disk, Command::Learn(head)).await;
+        }
+        timeout(WAIT_FOR_NEWS, self.mailbox.command(disk, question)).await.ok().flatten()
+    }
+
     /// Asks the disk itself, which costs no op where it has been attached. Failing that, goes by the newest head that
     /// this host or etcd has. `no_etcd` is why etcd has just failed, if it has.
-    async fn find_disk(
+    async fn find_for_writer(
         &self,
         record: DiskRecord,
         asked: &str,
         no_etcd: Option<EtcdError>,
     ) -> Result<(ExportInfo, Opened), Refusal> {
-        let snapshot = asked.strip_prefix(&*record.name).and_then(|rest| rest.strip_prefix('/'));
-        // No head shows the snapshots. A resize tells only the hosts of attachments, so a reader's record may be old.
-        let may_guess = snapshot.is_none() && (no_etcd.is_none() || asked.contains('@'));
-        let question = if snapshot.is_none() && !may_guess { Command::Guess } else { Command::LookUp };
-        let mut look_up = std::pin::pin!(self.mailbox.command(record.id, question));
+        let mut look_up = std::pin::pin!(self.mailbox.command(record.id, Command::LookUp));
         let mut answer = timeout(DESCRIBE_WITHIN, &mut look_up).await.ok();
         let silent = if no_etcd.is_some() { "etcd" } else { "the array" };
-        if may_guess && !matches!(answer, Some(Some(Ok(_) | Err(CommandError::Deleted)))) {
+        if !answer.as_ref().is_some_and(is_final) {
             let witnessed = match no_etcd {
                 None => self.etcd.witness(record.id).await.map(|entry| entry.map(|it| it.head)),
                 Some(error) => Err(error),
             };
             let known = self.mailbox.ask(|asker| Event::KnownHead(record.id, asker)).await.flatten();
             let head = self.remember_disk(record.clone(), newest([known, witnessed.as_ref().ok().cloned().flatten()]));
-            // A reset or a revert may be about to change the size, and there is no VM to let in.
-            let head = head.filter(|head| !head.is_just_cleared() || asked.contains('@'));
             match (head.map(|head| self.open_disk(&record, head, asked)), witnessed) {
                 (Some(Ok((info, mut opened))), _) => {
                     *opened.guessed_size().expect("it is a disk") = Some(info.size_bytes..=info.size_bytes);
@@ -229,9 +251,20 @@ impl Catalog {
         if answer.is_none() {
             answer = timeout(WAIT_FOR_NEWS, look_up).await.ok();
         }
-        match answer.flatten() {
+        self.open_as_answered(record, asked, answer.flatten(), silent)
+    }
+
+    /// `silent` is what to blame if there is no answer.
+    fn open_as_answered(
+        &self,
+        record: DiskRecord,
+        asked: &str,
+        answer: Answer,
+        silent: &str,
+    ) -> Result<(ExportInfo, Opened), Refusal> {
+        match answer {
             Some(Ok(Outcome::Found(head, description))) => {
-                if let Some(snapshot) = snapshot {
+                if let Some(snapshot) = snapshot_in(asked) {
                     return self.open_snapshot(&record, head, description, snapshot).map_err(Refusal::Final);
                 }
                 if description.size_bytes != record.size_bytes {
@@ -239,9 +272,11 @@ impl Catalog {
                 }
                 let record = as_described(record, description);
                 self.remember_disk(record.clone(), Some(head.clone()));
-                self.open_disk(&record, head, asked).map_err(Refusal::Final)
+                let plain = self.unpin(asked, Pin::of(record.id, &head))?;
+                self.open_disk(&record, head, plain).map_err(Refusal::Final)
             }
-            Some(Ok(Outcome::Guessed { known, content_since, description })) => {
+            Some(Ok(Outcome::Guessed { known, content_since, last_writer, description })) => {
+                let asked = self.unpin(asked, Pin { disk: record.id, content_since, last_writer })?;
                 let record = as_described(record, description);
                 let (info, mut opened) = self.open_disk(&record, known, asked).map_err(Refusal::Final)?;
                 if let Export::Disk(export) = &mut opened.export {
@@ -254,6 +289,19 @@ impl Catalog {
             Some(Err(error)) => Err(Refusal::ForNow(format!("disk {} waits: {error}", record.name))),
             _ => Err(Refusal::ForNow(format!("disk {} waits: {silent} doesn't answer", record.name))),
         }
+    }
+
+    /// Takes the pin off `DISK/@PIN`, if it is the present one. Any other name stays as it is.
+    fn unpin<'a>(&self, asked: &'a str, present: Pin) -> Result<&'a str, Refusal> {
+        let Some(disk) = pinned_disk(asked) else { return Ok(asked) };
+        if asked == present.export(disk) {
+            return Ok(disk);
+        }
+        let why = format!(
+            "{asked:?} is gone, since disk {disk} has other content or has had another writer; `blockpool disk uri {disk}` \
+             gives its present name, and `blockpool libvirt pin VM` puts that into a VM's definition"
+        );
+        Err(Refusal::Final(self.log_refusal(disk, why)))
     }
 
     fn open_image(&self, image: Image, asked: &str) -> Result<(ExportInfo, Opened), String> {
@@ -388,7 +436,7 @@ impl Exports for Catalog {
     }
 
     async fn dirty_bitmaps(&mut self, asked: &str) -> Result<Vec<DirtyBitmap>, String> {
-        let snapshots = if asked.contains('/') { self.open(asked).await?.1.snapshots } else { Vec::new() };
+        let snapshots = if snapshot_in(asked).is_some() { self.open(asked).await?.1.snapshots } else { Vec::new() };
         Ok(snapshots
             .into_iter()
             .filter(|it| !it.is_kept())
@@ -418,6 +466,15 @@ impl From<EtcdError> for Refusal {
             _ => Refusal::Final(error.to_string()),
         }
     }
+}
+
+fn is_final(answer: &Answer) -> bool {
+    matches!(answer, Some(Ok(_) | Err(CommandError::Deleted)))
+}
+
+/// The part after the slash in `DISK/SNAPSHOT`.
+fn snapshot_in(export: &str) -> Option<&str> {
+    export.split_once('/').map(|(_, snapshot)| snapshot).filter(|_| pinned_disk(export).is_none())
 }
 
 fn as_described(record: DiskRecord, Description { size_bytes, origin, home, .. }: Description) -> DiskRecord {

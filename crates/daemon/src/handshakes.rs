@@ -14,6 +14,7 @@ use super::users::{LocalClient, Note, Route, Stage, Users};
 use blockpool_array::Array;
 use blockpool_block::{AttachmentName, DiskId, Incarnation};
 use blockpool_cluster::links::{self, Answer, Caller, Question, Reading, TokenUser};
+use blockpool_cluster::pins::is_plain;
 use blockpool_cluster::socket::Established;
 use blockpool_cluster::tls::{Gate, Knock, Pass};
 use blockpool_disk::{Command, CommandError};
@@ -45,6 +46,8 @@ pub struct Handshakes {
     pub migrations: Arc<Migrations>,
     /// That of the client which this copy serves, at the Unix socket.
     pub process: Option<LocalClient>,
+    /// Its options have shown that it doesn't reconnect unasked.
+    pub is_simple_client: bool,
     /// That of a client over TCP.
     pub machine: Option<IpAddr>,
     pub heard: Heard,
@@ -238,18 +241,19 @@ impl Handshakes {
     }
 
     async fn look_up(&mut self, name: &str) -> Result<(ExportInfo, Opened), String> {
-        if name.contains('/') && !name.contains('@') {
+        if name.contains('/') && is_plain(name) {
             Box::pin(self.remember_reader(name)).await?;
         }
         let (mut info, mut opened) = self.catalog.open(name).await?;
         if let Some(home) = opened.home() {
             opened.home_lock = Some(self.home_locks.take(home).await?);
         }
-        let (LocalClient { process, hidden, socket }, token) =
-            (self.process.unwrap_or_default(), opened.access.token());
+        let (LocalClient { process, hidden }, token) = (self.process.unwrap_or_default(), opened.access.token());
+        // The end of a relay doesn't show that the reader behind it has ended.
+        let process = process.filter(|it| !is_plain(name) || self.is_simple_client || it.is_known_client());
         let hidden = hidden.filter(|_| name.split_once('@').is_some_and(|it| it.1.parse::<AttachmentName>().is_ok()));
-        // Nothing would ever show that such a reader of an image has ended.
-        if process.is_none() && opened.disk().is_none() {
+        // Nothing would ever show that such a reader of an image has ended, and its name can't mean another.
+        if process.is_none() && opened.disk().is_none() && !is_plain(name) {
             return Ok((info, opened));
         }
         // A reader doesn't keep a disk from being released, so it must not keep the volume locked either.
@@ -259,31 +263,35 @@ impl Handshakes {
         let (home, size_bytes) = (opened.home().cloned(), info.size_bytes);
         let reading = opened.content_read().map(|content| Reading { content, machine: self.machine });
         let route = if self.machine.is_some() { Route::Tcp } else { Route::Unix };
-        let (export, disk, sockets) = (name.into(), opened.disk(), Vec::new());
-        let mut note = Note { process, hidden, export, disk, token, home, size_bytes, reading, route, sockets };
+        let (export, disk) = (name.into(), opened.disk());
+        let is_direct = self.is_simple_client;
+        let mut note = Note { process, hidden, export, disk, token, home, size_bytes, reading, route, is_direct };
         if let Some(earlier) = self.users.outdated_reading(&note) {
+            let advice = format!("read it by the name that `blockpool disk uri {name}` gives");
             if process.is_none() {
+                let reader =
+                    earlier.reading.and_then(|it| it.machine).map_or("behind a relay".into(), |it| format!("at {it}"));
                 let why = format!(
-                    "{name:?} has other content than a reader on this machine had when its connection was cut, and this \
-                     may be that reader; once that has ended, run `blockpool disk detach {} --readers`",
+                    "{name:?} has other content than a reader {reader} had, which has not said goodbye and may be this \
+                     one; {advice}, or once that reader has ended, run `blockpool disk detach {} --readers`",
                     opened.name
                 );
                 return Err(self.catalog.log_refusal(&opened.name, why));
             }
-            // A known process is let in, since its own hang-up shows that it will open the name anew (D16).
-            let why = format!("{name:?} has other content than its reader had, which gets errors until it hangs up");
+            // QEMU would answer a refusal by trying again for minutes, while its guest hangs.
+            let why = format!("{name:?} has other content than this process had, so it gets only errors; {advice}");
             let why = self.catalog.log_refusal(&opened.name, why);
             opened.fail_all_requests().ok_or(why)?;
             (info.size_bytes, note) = (earlier.size_bytes, earlier);
         }
         // QEMU keeps the size that it had when it connects again, and aborts if it is then offered less.
-        if let Some(Some(guess)) = opened.guessed_size()
+        if let (Some(_), Some(Some(guess))) = (token, opened.guessed_size())
             && let Some(before) = self.users.size_known_to(&note)
         {
             let offered = before.max(size_bytes);
             (info.size_bytes, note.size_bytes, *guess) = (offered, offered, offered..=u64::MAX);
         }
-        let visit = Box::pin(self.users.admit(note, socket)).await;
+        let visit = Box::pin(self.users.admit(note)).await;
         opened.visit = Some(visit.map_err(|why| self.catalog.log_refusal(&opened.name, why))?);
         if let (Some(_), Export::Disk(export)) = (token, &opened.export) {
             self.users.forget_ended_tokens(export.disk, &export.head.attachments);
@@ -327,6 +335,10 @@ impl Exports for Handshakes {
 
     async fn dirty_bitmaps(&mut self, name: &str) -> Result<Vec<DirtyBitmap>, String> {
         self.catalog.dirty_bitmaps(name).await
+    }
+
+    fn note_simple_client(&mut self) {
+        self.is_simple_client = true;
     }
 
     async fn open(&mut self, name: &str) -> Result<(ExportInfo, Opened), String> {

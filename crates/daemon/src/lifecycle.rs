@@ -144,6 +144,7 @@ pub async fn start(
             credentials: credentials.clone(),
         }),
         process: None,
+        is_simple_client: false,
         machine: None,
         heard: Default::default(),
         evacuation: evacuation.clone(),

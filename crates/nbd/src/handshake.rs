@@ -25,6 +25,10 @@ pub trait Exports {
         Ok(Vec::new())
     }
 
+    /// Called before `open` for a client whose handshake is not that of QEMU, nbdkit or nbd-client. Those are the ones
+    /// that connect again without telling their user, and a relay hides their processes but not their options.
+    fn note_simple_client(&mut self) {}
+
     /// Also called for a client that only asks about the export.
     async fn open(&mut self, name: &str) -> Result<(ExportInfo, Self::Export), String>;
 
@@ -71,6 +75,7 @@ pub enum Outcome<E> {
 pub struct Handshake {
     no_zeroes: bool,
     style: ReplyStyle,
+    has_asked_for_contexts: bool,
     contexts: Vec<Context>,
     /// The export that they were chosen for, if not every export has them.
     chosen_for: Option<String>,
@@ -98,6 +103,7 @@ impl Handshake {
         Ok(Handshake {
             no_zeroes,
             style: ReplyStyle::Simple,
+            has_asked_for_contexts: false,
             contexts: Vec::new(),
             chosen_for: None,
             code: 0,
@@ -150,6 +156,14 @@ impl Handshake {
         // A new choice replaces the last, even if it fails.
         if self.code == option::SET_META_CONTEXT {
             self.contexts.clear();
+            self.has_asked_for_contexts = true;
+        }
+        // QEMU and nbdkit always ask for a context, and nbd-client never asks for the block size.
+        if [option::INFO, option::GO].contains(&self.code)
+            && !self.has_asked_for_contexts
+            && option::asks_for_block_size(data)
+        {
+            exports.note_simple_client();
         }
         match (ClientOption::decode(self.code, data), tls) {
             (Ok(ClientOption::Abort), _) => {

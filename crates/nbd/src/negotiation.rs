@@ -22,6 +22,8 @@ pub struct Negotiation<S> {
     stream: S,
     /// The answer to the greeting goes out with the first option.
     unsent: Vec<u8>,
+    /// What to ask about an export besides its size.
+    requests: &'static [u16],
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Negotiation<S> {
@@ -35,7 +37,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Negotiation<S> {
         {
             return Err(ProtocolError("the server doesn't speak fixed newstyle NBD").into());
         }
-        Ok(Negotiation { stream, unsent: u32::from(option::FIXED_NEWSTYLE).to_be_bytes().into() })
+        Ok(Negotiation { stream, unsent: u32::from(option::FIXED_NEWSTYLE).to_be_bytes().into(), requests: &[] })
+    }
+
+    /// That is a promise to keep to it, so use it only for a server whose blocks are known to fit.
+    pub fn asking_for_block_size(self) -> Negotiation<S> {
+        Negotiation { requests: &[option::INFO_BLOCK_SIZE], ..self }
     }
 
     pub async fn list(&mut self) -> Result<Vec<String>, NegotiationError> {
@@ -67,7 +74,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Negotiation<S> {
 
     async fn ask_for_export(&mut self, code: u32, export: &str) -> Result<ExportInfo, NegotiationError> {
         let mut data = option::encode_name(export);
-        data.put_u16(0);
+        data.put_u16(self.requests.len() as u16);
+        self.requests.iter().for_each(|request| data.put_u16(*request));
         self.send(code, &data).await?;
         let mut info = None;
         loop {

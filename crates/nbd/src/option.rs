@@ -132,6 +132,13 @@ fn requested_export(data: &[u8]) -> Result<&str, ProtocolError> {
     }
 }
 
+/// For the data of `INFO` or `GO`: a name with its length, a count, and the requests.
+pub(crate) fn asks_for_block_size(data: &[u8]) -> bool {
+    let requests =
+        requested_export(data).ok().and_then(|name| data.get(size_of::<u32>() + name.len() + size_of::<u16>()..));
+    requests.is_some_and(|requests| requests.as_chunks().0.contains(&INFO_BLOCK_SIZE.to_be_bytes()))
+}
+
 fn queries(code: u32, data: &[u8]) -> Result<Queries<'_>, ProtocolError> {
     let malformed = ProtocolError("the list of queries has the wrong length");
     let ((export, mut rest), mut queries) = (decode_name(data)?, Vec::new());

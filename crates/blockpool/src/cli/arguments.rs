@@ -378,6 +378,17 @@ pub enum AttachmentCommand {
     /// Run it at each start of the VM. It ends all earlier attachments of the disk: once it has returned, none of their
     /// writes can land. The URI works only on that host, and outlives restarts of its daemon.
     Attach(AttachArguments),
+    /// Print a read-only URI that means a disk's present content, and never another
+    ///
+    /// It stops working once the disk is reset, reverted, reopened or attached again. It doesn't hold back a writer that
+    /// is attached already, so for a consistent copy of a running VM's disk, read a snapshot.
+    Uri {
+        /// The name of a disk or an image, or DISK/SNAPSHOT
+        disk: String,
+        /// The host through which it will be read; by default this machine's
+        #[arg(long)]
+        host: Option<String>,
+    },
     /// End an attachment, after its VM has stopped
     ///
     /// It does nothing if the token is gone, so it may be late or repeated.
@@ -387,8 +398,8 @@ pub enum AttachmentCommand {
         /// From `blockpool disk attach --json` or `blockpool disk list`
         #[arg(required_unless_present = "readers")]
         token: Option<Token>,
-        /// Say instead that the disk's readers over TCP whose connections were cut have ended
-        // Lets their machines read the disk again after a reset. Off, since one that lives would reconnect into other
+        /// Say instead that the readers over TCP or behind a relay that have not said goodbye have ended
+        // Lets such clients read the plain name again after a reset. Off, since one that lives would reconnect into other
         // content. Use it when a refusal names it (journal/bugs/neighbour-lets-tcp-reader-mix.md).
         #[arg(long, conflicts_with = "token")]
         readers: bool,

@@ -1,9 +1,9 @@
-//! `disk attach`, `detach`, `handover` and `run`.
+//! `disk attach`, `detach`, `handover`, `run` and `uri`.
 
 use super::arguments::{AttachArguments, AttachTarget, AttachmentCommand};
 use super::print;
 use crate::commands::{AttachMode, AttachOptions, Handover, Operator};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use blockpool_config::Config;
 use futures::stream::{self, Stream, StreamExt};
 use rustix::process::{Pid, Signal, kill_process};
@@ -35,6 +35,10 @@ pub async fn run(
         AttachmentCommand::Attach(arguments) => attach(operator, config, config_path, arguments).await?,
         AttachmentCommand::Detach { disk, token: Some(token), .. } => operator.detach(&disk, token).await?,
         AttachmentCommand::Detach { disk, token: None, .. } => operator.forget_readers(&disk).await?,
+        AttachmentCommand::Uri { disk, host } => {
+            let uri = operator.pinned_uri(&disk, host_or_own(host.as_ref(), config)?).await?;
+            ensure!(print::text(&uri), "the URI can't be printed");
+        }
         AttachmentCommand::Handover { disk, token, to } => {
             if let Some(incoming) = to {
                 operator.ensure_source_has_not_run(&disk, incoming).await?;
@@ -50,9 +54,13 @@ pub async fn run(
     Ok(ExitCode::SUCCESS)
 }
 
+fn host_or_own<'a>(host: Option<&'a String>, config: &'a Config) -> Result<&'a String> {
+    let host = host.or(config.host.as_ref().map(|host| &host.name));
+    host.context("this machine's configuration has no [host] section; say where with --host")
+}
+
 fn options_for(target: &AttachTarget, config: &Config) -> Result<AttachOptions> {
-    let host = target.host.as_ref().or(config.host.as_ref().map(|host| &host.name));
-    let host = host.context("this machine's configuration has no [host] section; say where with --host")?;
+    let host = host_or_own(target.host.as_ref(), config)?;
     Ok(AttachOptions { host: host.clone(), force: target.force, ..AttachOptions::default() })
 }
 

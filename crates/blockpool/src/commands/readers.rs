@@ -1,11 +1,13 @@
-//! The clients that read a disk without a token. No head names them, so the hosts are asked (D16, R34).
+//! The clients that read a disk without a token. No head names them, so the hosts are asked (D16, R34, R36).
 
 use super::in_use::ANSWER_TO_DISCARD_WITHIN;
 use super::{Operator, first_failure};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use blockpool_block::DiskId;
 use blockpool_cluster::etcd::{HostEntry, LiveHost, Named};
 use blockpool_cluster::links::{Content, Reader};
+use blockpool_cluster::pins::{Pin, pinned_disk};
+use blockpool_nbd::{Address, Uri};
 use futures::future::join_all;
 use std::collections::BTreeSet;
 use std::fmt;
@@ -34,6 +36,34 @@ impl fmt::Display for HostsReader {
 }
 
 impl Operator {
+    /// A read-only URI at that host's Unix socket, which never comes to mean other content.
+    pub async fn pinned_uri(&self, name: &str, host: &str) -> Result<String> {
+        let (export, socket) = (self.pinned_export(name).await?, self.host(host).await?.nbd_socket);
+        let socket = socket.with_context(|| {
+            format!("the daemon of {host} has not joined since the last recovery or upgrade; start it")
+        })?;
+        Ok(Uri { address: Address::Unix(socket.into()), export }.to_string())
+    }
+
+    /// The pinned name of a disk, an image or a `DISK/SNAPSHOT`.
+    pub(crate) async fn pinned_export(&self, name: &str) -> Result<String> {
+        if let Some((disk, snapshot)) = name.split_once('/') {
+            let pinned = self.find_snapshot(&self.disk(disk).await?, snapshot).await?;
+            let unknown = || format!("disk {disk} has no snapshot {snapshot:?}; see `blockpool disk snapshots {disk}`");
+            return Ok(format!("{disk}/{}", pinned.with_context(unknown)?));
+        }
+        match self.named(name).await? {
+            Named::Disk(record) => Ok(Pin::of(record.id, &self.head(&record).await?).export(name)),
+            Named::Image(image) => Ok(image.pinned_name()),
+            Named::Claimed(_) => bail!("{name} is still being made"),
+        }
+    }
+
+    async fn named(&self, name: &str) -> Result<Named> {
+        let unknown = || format!("there is no image or disk named {name:?}; `blockpool disk list` shows the disks");
+        Ok(self.find_name(name).await?.with_context(unknown)?.named)
+    }
+
     /// A silent host's readers are left out, since one host's failure must not stop every delete and migration.
     async fn readers(&self, is_meant: impl Fn(&Reader) -> bool) -> Result<Vec<HostsReader>> {
         let ask = async |host: &LiveHost| {
@@ -82,7 +112,8 @@ impl Operator {
     }
 
     async fn is_current(&self, Reader { export, disk, reading, .. }: &Reader) -> Result<bool> {
-        let (name, snapshot) = export.split_once('/').unwrap_or((export, ""));
+        let plain = pinned_disk(export).unwrap_or(export);
+        let (name, snapshot) = plain.split_once('/').unwrap_or((plain, ""));
         let content = match self.find_name(name).await?.map(|found| found.named) {
             Some(Named::Disk(record)) if record.id == *disk && snapshot.is_empty() => {
                 Some(Content::Since(self.head(&record).await?.content_since))
@@ -102,7 +133,7 @@ impl Operator {
             let answer = timeout(ANSWER_TO_DISCARD_WITHIN, word).await.ok().flatten();
             answer.with_context(|| format!("{} doesn't answer; those that do have forgotten the readers", host.name))
         };
-        self.disk(name).await?;
+        self.named(name).await?;
         let hosts = self.etcd.hosts().await?;
         let words = Vec::from_iter(hosts.iter().filter(|host| !host.retired && !host.powered_off).map(tell));
         first_failure(join_all(words).await)

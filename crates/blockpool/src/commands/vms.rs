@@ -5,6 +5,7 @@ use super::{Event, Operator};
 use anyhow::{Result, bail, ensure};
 use blockpool_block::{AttachmentChange, DiskId, Standing, Token};
 use blockpool_cluster::etcd::{Named, Versions};
+use blockpool_cluster::pins::{Pin, is_plain, pinned_disk, version_of};
 use blockpool_disk::{Command, CommandError, Head, MarkChange, Tenure, VmMarks};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -159,16 +160,21 @@ impl Operator {
         let mut versions = self.versions_of(names).await?;
         let kept = sum(versions.clone());
         // Saves from before snapshots had versions count each as a name that means nothing.
-        versions.iter_mut().filter(|(name, _)| name.contains('/')).for_each(|(_, it)| *it = version_of([0; 3]));
+        versions
+            .iter_mut()
+            .filter(|(name, _)| name.contains('/') && is_plain(name))
+            .for_each(|(_, it)| *it = version_of([0; 3]));
         let mut dropped = self.etcd.versions_at_save(self.disk(disk).await?.id).await?;
         dropped.retain(|name, _| !names.contains(&**name));
         let (older, dropped) = (sum(versions), sum(dropped));
         Ok([kept, kept ^ dropped, older, older ^ dropped])
     }
 
-    /// Fails if one of these saves can still be restored, and its VM reads this disk by its plain name.
+    /// Fails if one of these saves can still be restored, and its VM reads this disk by its plain or its pinned name.
     pub(super) async fn ensure_no_saved_reader(&self, name: &str, saves: &[(DiskId, Versions)]) -> Result<()> {
-        let readers = Vec::from_iter(saves.iter().filter_map(|(own, versions)| Some((*own, versions.get(name)?))));
+        let reads = saves.iter().flat_map(|(own, versions)| versions.iter().map(move |read| (*own, read)));
+        let reads = reads.filter(|(_, (export, _))| *export == name || pinned_disk(export) == Some(name));
+        let readers = Vec::from_iter(reads.map(|(own, (_, version))| (own, version)));
         if readers.is_empty() {
             return Ok(());
         }
@@ -191,20 +197,24 @@ impl Operator {
     pub(crate) async fn versions_of(&self, names: &BTreeSet<&str>) -> Result<Versions> {
         let mut versions = Versions::new();
         for name in names {
-            let (own_name, snapshot) = name.split_once('/').unwrap_or((name, ""));
-            let facts = match self.find_name(own_name).await?.map(|name| name.named) {
-                Some(Named::Disk(record)) if !snapshot.is_empty() => {
-                    [record.id.0, self.look_up(&record).await?.1.snapshot(snapshot).map_or(0, |it| it.id), 0]
-                }
-                Some(Named::Disk(record)) => {
-                    let head = self.head(&record).await?;
-                    let writer = head.reserved().or(head.attachments.last_writer);
-                    [record.id.0, head.content_since.into(), writer.map_or(0, |token| token.0)]
-                }
-                Some(Named::Image(image)) => [image.id.0, 0, 0],
-                _ => [0; 3],
+            let plain = pinned_disk(name).unwrap_or(name);
+            if !is_plain(plain) {
+                // An image or a snapshot never changes. Zero leaves the sums of saves that didn't list it as they were.
+                versions.insert(name.to_string(), 0);
+                continue;
+            }
+            let (own_name, snapshot) = plain.split_once('/').unwrap_or((plain, ""));
+            let version = match self.find_name(own_name).await?.map(|name| name.named) {
+                Some(Named::Disk(record)) if !snapshot.is_empty() => version_of([
+                    record.id.0,
+                    self.look_up(&record).await?.1.snapshot(snapshot).map_or(0, |it| it.id),
+                    0,
+                ]),
+                Some(Named::Disk(record)) => Pin::of(record.id, &self.head(&record).await?).version(),
+                Some(Named::Image(image)) => version_of([image.id.0, 0, 0]),
+                _ => version_of([0; 3]),
             };
-            versions.insert(name.to_string(), version_of(facts));
+            versions.insert(name.to_string(), version);
         }
         Ok(versions)
     }
@@ -228,10 +238,6 @@ impl Operator {
             }
         }
     }
-}
-
-fn version_of(facts: [u64; 3]) -> u64 {
-    u64::from_le_bytes(blake3::hash(facts.map(u64::to_le_bytes).as_flattened()).as_bytes().as_chunks().0[0])
 }
 
 fn sum(versions: Versions) -> u64 {

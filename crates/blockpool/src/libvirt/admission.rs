@@ -39,8 +39,8 @@ pub fn for_revert(snapshot: &Stamp, shared: &Versions) -> Result<()> {
         ensure!(
             snapshot.shared.get(name).is_none_or(|then| then == version),
             "{name} has changed since the VM of this snapshot got it, and the guest would mix the two contents; if that \
-             is certain to do no harm, remove its <shared> from blockpool's metadata with `virsh snapshot-edit`, or from \
-             the file for `virsh create`, and otherwise {BOOT}"
+             is certain to do no harm, put the name from `blockpool disk uri` in its place with `virsh snapshot-edit`, \
+             or in the file for `virsh create`, and otherwise {BOOT}"
         );
     }
     Ok(())

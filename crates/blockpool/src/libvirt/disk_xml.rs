@@ -26,6 +26,10 @@ pub struct DiskXml {
     /// The image on which the disk holds a qcow2 overlay. It implies `--format qcow2`
     #[arg(long, value_name = "IMAGE", conflicts_with = "format")]
     pub backing: Option<String>,
+    /// Only read it, by its pinned name. It may then also be an image, or DISK/SNAPSHOT
+    // Lets many VMs share it. Off, since a VM usually writes to its disk (journal/pinned-names.md).
+    #[arg(long, conflicts_with = "name")]
+    pub read_only: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -47,7 +51,12 @@ impl DiskXml {
     }
 
     pub(super) async fn element(&self, site: &Site, operator: &Operator, name: &str) -> Result<String> {
-        operator.attachments_of(&self.disk).await?;
+        let export = if self.read_only {
+            operator.pinned_export(&self.disk).await?
+        } else {
+            operator.attachments_of(&self.disk).await?;
+            format!("{}@{name}", self.disk)
+        };
         let backing = match &self.backing {
             Some(image) => Some(operator.pinned_name_of(image).await?),
             None => None,
@@ -61,7 +70,7 @@ impl DiskXml {
         let disk = writer.create_element("disk").with_attributes([("type", "network"), ("device", "disk")]);
         disk.write_inner_content(|writer| {
             writer.create_element("driver").with_attributes(driver).with_attributes(on_errors).write_empty()?;
-            write_source(writer, &format!("{}@{name}", self.disk), socket)?;
+            write_source(writer, &export, socket)?;
             if let Some(image) = &backing {
                 writer.create_element("backingStore").with_attribute(("type", "network")).write_inner_content(
                     |writer| {
@@ -70,6 +79,9 @@ impl DiskXml {
                         writer.create_element("backingStore").write_empty().map(drop)
                     },
                 )?;
+            }
+            if self.read_only {
+                writer.create_element("readonly").write_empty()?;
             }
             let target = [("dev", &*self.target), ("bus", "virtio")];
             writer.create_element("target").with_attributes(target).write_empty().map(drop)

@@ -3,6 +3,7 @@
 use super::stamp::{Announcement, NAMESPACE, Stamp};
 use anyhow::{Context, Result, ensure};
 use blockpool_block::{AttachmentName, Token};
+use blockpool_cluster::pins::pinned_disk;
 use quick_xml::Reader;
 use quick_xml::events::Event;
 use roxmltree::{Document, Node};
@@ -51,7 +52,7 @@ pub struct Source {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Access {
-    /// `DISK`, which is read-only.
+    /// A plain or a pinned name, which is read-only.
     Plain,
     /// `DISK@NAME`, which the hook attaches.
     Named(String),
@@ -129,7 +130,7 @@ impl Domain {
 }
 
 /// Puts as many spaces in the place of other programs' metadata, where libvirt accepts prefixes that are not declared.
-fn without_others_metadata(xml: &str) -> Result<String> {
+pub fn without_others_metadata(xml: &str) -> Result<String> {
     let (mut reader, mut readable, mut parents) = (Reader::from_str(xml), xml.to_owned(), Vec::new());
     loop {
         let start = reader.buffer_position() as usize;
@@ -155,16 +156,18 @@ fn without_others_metadata(xml: &str) -> Result<String> {
 }
 
 impl Source {
-    /// None also for `DISK@TOKEN`, which is the operator's own attachment, and for an image's pinned name.
-    fn of(node: Node) -> Option<Source> {
+    /// None also for a written `DISK@TOKEN`, which is the operator's own attachment, and for a backing image's pinned name.
+    pub fn of(node: Node) -> Option<Source> {
         let is_nbd = node.has_tag_name("source") && node.attribute("protocol") == Some("nbd");
         let host = child(node, "host").filter(|host| is_nbd && host.attribute("transport") == Some("unix"))?;
         let export = node.attribute("name")?;
+        let layer = Layer::of(node.parent_element()?);
         let (disk, access) = match export.split_once('@') {
             None => (export, Access::Plain),
+            Some(_) if pinned_disk(export).is_some() => (export, Access::Plain),
+            Some((_, pin)) if layer == Layer::ReadOnly && pin.parse::<Token>().is_ok() => (export, Access::Plain),
             Some((disk, name)) => (disk, name.parse::<AttachmentName>().ok().map(|_| Access::Named(name.into()))?),
         };
-        let layer = Layer::of(node.parent_element()?);
         let target = child(node.parent_element()?, "target").and_then(|it| it.attribute("dev")).map(Into::into);
         let reconnects =
             child(node, "reconnect").and_then(|it| it.attribute("delay")).is_some_and(|delay| delay != "0");

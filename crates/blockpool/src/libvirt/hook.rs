@@ -3,7 +3,7 @@
 use super::domain::{Access, Domain};
 use super::files::Files;
 use super::stamp::Way;
-use super::{admission, announcing, arrival, departure, readers, save_file, virsh, watch};
+use super::{admission, announcing, arrival, departure, pin, readers, save_file, virsh, watch};
 use crate::manager::background::log;
 use crate::manager::ending::resume_retries;
 use crate::manager::site::{Manager, Site};
@@ -70,6 +70,15 @@ async fn answer(config: &Path, files: &Files, call: Call<'_>, xml: &str) -> Resu
     let wanted = site.wanted_by(&domain);
     let is_other_vm = wanted.as_ref().is_ok_and(Vec::is_empty);
     let announce = |way| announcing::announce(&domain, way, site.named_sources(&domain).map(|source| &source.disk));
+    // The restore or migration of a VM with no disk to attach is not announced, so only its QEMU shows that it boots.
+    let is_new_start = match call {
+        Call::Prepare => !is_other_vm && wanted.is_ok() && domain.announcement.is_none(),
+        Call::Started => is_other_vm && files.is_booting().unwrap_or(false) && !files.loads_memory().unwrap_or(true),
+        _ => false,
+    };
+    if is_new_start {
+        pin::ensure_pinned(&site, &domain)?;
+    }
     // A disk may be reset between the two calls. By the second, this host's QEMU is bound to the content that it has opened.
     if call == Call::Migrate || call == Call::Started && files.loads_memory().unwrap_or(false) {
         readers::ensure_can_migrate(&site, &domain).await?;

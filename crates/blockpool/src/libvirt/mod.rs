@@ -15,6 +15,7 @@ mod files;
 mod hook;
 mod newcomers;
 mod notes;
+mod pin;
 mod plug;
 mod readers;
 mod resize;
@@ -57,6 +58,13 @@ pub enum Command {
         // unless the disk is only lent (journal/libvirt-hook.md).
         #[arg(long)]
         persistent: bool,
+    },
+    /// Put pinned names into a VM's definition, for all that it only reads
+    ///
+    /// Run it again after a rollout to such a disk. A VM that is running gets the new names at its next start.
+    Pin {
+        /// The VM's name or UUID
+        vm: String,
     },
     /// Make a disk larger, and show that to the VM that is running on it on this host
     ///
@@ -133,6 +141,10 @@ impl Command {
                 let marks = MarkChange { saved: Some(true), ..MarkChange::NONE };
                 let saved = Parting { last_writer: Some(memory), marks, ends_reservation: true, ..Parting::default() };
                 Site::load(config, Manager::Libvirt)?.operator().await?.part(&disk, token, saved).await?
+            }
+            Command::Pin { vm } => return pin::pin(config, &vm).await,
+            Command::Plug { vm, disk, persistent } if disk.read_only => {
+                virsh::attach_device(&virsh::uuid_of(&vm)?, &disk_xml::xml(config, &disk).await?, persistent)?
             }
             Command::Plug { vm, disk, persistent } => plug::plug(config, &vm, &disk, persistent).await?,
             Command::Resize { vm, disk, size } => resize::resize(config, &vm, &disk, size).await?,

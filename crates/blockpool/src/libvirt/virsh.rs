@@ -106,6 +106,19 @@ pub fn redefine_snapshot(vm: &Uuid, xml: &str) -> Result<(), VirshError> {
     run(&["snapshot-create", "--redefine", "--domain", vm, "--xmlfile", "/dev/stdin"], xml).map(drop)
 }
 
+/// With the VM's passwords, which a redefinition would otherwise drop.
+pub fn definition(vm: &Uuid) -> Result<String, VirshError> {
+    run(&["dumpxml", "--inactive", "--security-info", "--domain", vm], "")
+}
+
+pub fn define(xml: &str) -> Result<(), VirshError> {
+    run(&["define", "--file", "/dev/stdin"], xml).map(drop)
+}
+
+pub fn is_persistent(vm: &Uuid) -> Result<bool, VirshError> {
+    Ok(run(&["list", "--all", "--persistent", "--uuid"], "")?.contains(&**vm))
+}
+
 /// With `is_persistent` the VM's definition gets the device too.
 pub fn attach_device(vm: &Uuid, xml: &str, is_persistent: bool) -> Result<(), VirshError> {
     let scope = if is_persistent { "--persistent" } else { "--live" };

@@ -53,7 +53,7 @@ impl Site {
         Ok(has_other || self.misses_writes_of(domain))
     }
 
-    /// The disks and images that the VM reads by their plain names, and so has no token of.
+    /// The disks and images that the VM reads by a plain or a pinned name, and so has no token of.
     pub fn shared_by<'a>(&self, domain: &'a Domain) -> BTreeSet<&'a str> {
         let plain = domain.sources.iter().filter(|it| it.access == Access::Plain && self.listens_at(&it.socket));
         plain.map(|it| &*it.disk).collect()

@@ -41,8 +41,6 @@ pub struct Connection {
     presence: Presence,
     /// The client can no longer be written to.
     deaf: bool,
-    /// The first error of its socket, which is the one that says how the connection has ended.
-    failure: Option<io::ErrorKind>,
     /// Received, and not yet taken by the transmission.
     unread: Vec<u8>,
     pub pause: Pause,
@@ -71,7 +69,6 @@ impl Connection {
             socket,
             presence: Presence::Here,
             deaf: false,
-            failure: None,
             unread,
             pause,
             listed: false,
@@ -92,11 +89,7 @@ impl Connection {
 
     fn departure(&self) -> Option<Stage> {
         let has_said_goodbye = self.pause == Pause::Goodbye || self.presence == Presence::Parting;
-        self.has_departed().then_some(match self.failure {
-            _ if has_said_goodbye || self.via == Transport::Unix => Stage::Departed,
-            None | Some(io::ErrorKind::UnexpectedEof | io::ErrorKind::BrokenPipe) => Stage::Closed,
-            Some(_) => Stage::Broken,
-        })
+        self.has_departed().then_some(if has_said_goodbye { Stage::Departed } else { Stage::HungUp })
     }
 
     pub fn is_finished(&self) -> bool {
@@ -143,7 +136,6 @@ impl Connection {
             Ok(())
         });
         self.socket = received.is_ok().then_some(socket);
-        self.failure = self.failure.or(received.err().map(|error| error.kind()));
         if self.presence == Presence::Gone && understood.is_ok() {
             understood = self.take_unread(shared);
         }
@@ -209,7 +201,6 @@ impl Connection {
         let socket = self.socket.as_mut().filter(|_| !self.deaf);
         let sent = socket.map(|socket| socket.flush().and_then(|()| outbox.send(socket)));
         if sent.as_ref().is_none_or(Result::is_err) {
-            self.failure = self.failure.or(sent.and_then(Result::err).map(|error| error.kind()));
             self.deaf = true;
             outbox.discard();
         }

@@ -1,4 +1,4 @@
-//! Copies of the notes of clients over TCP, on this machine's own disk, since those clients may outlive its reboot.
+//! Copies of the notes of clients over TCP or behind a relay, on this machine's own disk, since those clients may outlive its reboot.
 
 use super::notebook::{Note, Route, unless_missing};
 use blockpool_block::Map;
@@ -7,9 +7,13 @@ use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
+use tokio::sync::oneshot;
 
-/// A thread of its own writes them, so that no handshake waits for a flush, or for a disk that hangs.
-pub struct LastingNotes(mpsc::Sender<(u64, Option<Note>)>);
+/// A thread of its own writes them, so that only those who ask to wait for a flush, or for a disk that hangs.
+pub struct LastingNotes(mpsc::Sender<Change>);
+
+/// A note's number, its new content, and whom to tell once that is durable.
+type Change = (u64, Option<Note>, oneshot::Sender<()>);
 
 impl LastingNotes {
     /// Also gives the copies that earlier daemons have left, with their numbers.
@@ -19,13 +23,21 @@ impl LastingNotes {
             tracing::warn!(%error, folder = %folder.display(), "can't read which clients this host had over TCP");
             Vec::new()
         });
-        let (sender, changes) = mpsc::channel();
+        let (sender, changes) = mpsc::channel::<Change>();
         let work = move || {
             while let Ok(first) = changes.recv() {
-                let newest = Map::from_iter([first].into_iter().chain(changes.try_iter()));
-                for (number, note) in newest {
-                    if let Err(error) = change(&folder, number, note) {
-                        tracing::warn!(%error, folder = %folder.display(), "can't note a client for the next boot");
+                let mut newest = Map::<u64, (Option<Note>, Vec<_>)>::default();
+                for (number, note, waiter) in [first].into_iter().chain(changes.try_iter()) {
+                    let (newest, waiters) = newest.entry(number).or_default();
+                    *newest = note;
+                    waiters.push(waiter);
+                }
+                for (number, (note, waiters)) in newest {
+                    match change(&folder, number, note) {
+                        Ok(()) => waiters.into_iter().for_each(|waiter| _ = waiter.send(())),
+                        Err(error) => {
+                            tracing::warn!(%error, folder = %folder.display(), "can't note a client for the next boot")
+                        }
                     }
                 }
             }
@@ -34,16 +46,21 @@ impl LastingNotes {
         Ok((LastingNotes(sender), notes))
     }
 
-    pub fn put(&self, number: u64, note: &Note) {
-        if note.route != Route::Unix {
-            _ = self.0.send((number, Some(Note { route: Route::Lost, ..note.clone() })));
-        }
+    /// The receiver gets an error unless the copy is durable. None if this note needs no copy.
+    pub fn put(&self, number: u64, note: &Note) -> Option<oneshot::Receiver<()>> {
+        note.outlives_boot().then(|| self.send(number, Some(Note { route: Route::Lost, ..note.clone() })))
     }
 
     pub fn remove(&self, number: u64, note: &Note) {
-        if note.route != Route::Unix {
-            _ = self.0.send((number, None));
+        if note.process.is_none() {
+            self.send(number, None);
         }
+    }
+
+    fn send(&self, number: u64, note: Option<Note>) -> oneshot::Receiver<()> {
+        let (done, is_done) = oneshot::channel();
+        _ = self.0.send((number, note, done));
+        is_done
     }
 }
 
@@ -63,15 +80,20 @@ fn read(folder: &Path) -> io::Result<Vec<(u64, Note)>> {
 
 fn change(folder: &Path, number: u64, note: Option<Note>) -> io::Result<()> {
     let (path, partial) = (folder.join(number.to_string()), folder.join("partial"));
-    let Some(note) = note else { return unless_missing(fs::remove_file(path)).map(drop) };
+    let Some(note) = note else {
+        return unless_missing(fs::remove_file(path))?.map_or(Ok(()), |()| File::open(folder)?.sync_all());
+    };
     let content = serde_json::to_vec(&note)?;
-    if fs::read(&path).is_ok_and(|noted| noted == content) {
-        return Ok(());
+    if !fs::read(&path).is_ok_and(|noted| noted == content) {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        fs::write(&partial, content)?;
+        // A copy that replaces a durable one must not be torn by a power cut.
+        if path.exists() {
+            File::open(&partial)?.sync_all()?;
+        }
+        // Before the flush, which a daemon that ends doesn't wait for.
+        fs::rename(partial, &path)?;
     }
-    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    fs::write(&partial, content)?;
-    // Before the flush, which a daemon that ends doesn't wait for.
-    fs::rename(partial, &path)?;
     [&path, folder, &folder.join("..")].into_iter().try_for_each(|it| File::open(it)?.sync_all())
 }
 

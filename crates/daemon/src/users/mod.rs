@@ -3,12 +3,14 @@
 //! QEMU connects again only for a request, so an idle VM may have no connection for hours after a daemon's restart. A
 //! client therefore stays a user until it has itself hung up, or its process has ended. Over TCP a firewall or a relay
 //! can hang up too, so there a client stays one until it says goodbye.
+//!
+//! The notes also keep a reader of a plain name from going on in other content (R36). A connection that comes back looks
+//! like a new one, so once a reader has been cut off, no goodbye clears its note.
 
 mod lasting;
 mod libvirt;
 mod notebook;
 mod process;
-mod socket;
 mod vm_readings;
 
 pub use notebook::{Note, Route};
@@ -16,13 +18,18 @@ pub use process::{LocalClient, Process};
 
 use blockpool_block::{Attachments, DiskId, Map, Standing, Token, Volume};
 use blockpool_cluster::links::{Reader, TokenUser};
+use blockpool_cluster::pins::is_plain;
 use lasting::LastingNotes;
 use notebook::Notebook;
-use socket::ClientSocket;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use tokio::time::timeout;
 use vm_readings::VmReadings;
+
+/// For a flush of this machine's own disk. A reader is then refused, well before its handshake's time is up.
+const NOTED_WITHIN: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
 pub struct Users {
@@ -42,46 +49,22 @@ struct User {
     visits: usize,
     /// A daemon or the network has ended one of its connections, and it has not hung up since. So it may come back.
     is_awaited: bool,
-    /// Those of its note's sockets that have no visit. A hang-up speaks only for its own drive, and not for these.
-    cut_off: Vec<ClientSocket>,
     /// Those that it had when this daemon started. None once this daemon has cut it off too.
     nodes: Option<libvirt::Nodes>,
 }
 
 impl User {
-    fn left_by_earlier_daemon(note: Note) -> User {
+    fn left_by_earlier_daemon(mut note: Note) -> User {
+        // 0.3.0 took a relay for the reader itself.
+        let may_be_relay = |it: &mut Process| !it.has_ended() && !it.is_known_client();
+        note.process.take_if(|it| is_plain(&note.export) && !note.is_direct && may_be_relay(it));
         let nodes = note.reading.and(note.process).and_then(|process| libvirt::nodes_of(process, &note.export));
-        User { visits: 0, is_awaited: true, cut_off: note.sockets.clone(), nodes, note }
+        User { visits: 0, is_awaited: true, nodes, note }
     }
 
     fn is_unplugged(&self) -> bool {
         let reader = self.note.reading.and(self.note.process);
         reader.is_some_and(|process| libvirt::has_closed(process, &self.note.export, self.nodes.as_ref()))
-    }
-
-    /// False if each of its drives is known to have its socket still.
-    fn may_be_reconnecting(&self) -> bool {
-        self.note.sockets.is_empty() || !self.note.sockets.iter().all(|it| it.is_open())
-    }
-
-    /// The new socket takes the place of one that was cut off and has been closed. Gives that one.
-    fn add_socket(&mut self, socket: ClientSocket, closed: &[ClientSocket]) -> Option<ClientSocket> {
-        let replaced = closed.iter().find_map(|it| take(&mut self.cut_off, *it));
-        replaced.and_then(|it| take(&mut self.note.sockets, it));
-        self.note.sockets.push(socket);
-        replaced
-    }
-
-    fn end_socket(&mut self, socket: ClientSocket, replaced: Option<ClientSocket>, stage: Stage) {
-        let cut_off = match stage {
-            Stage::Handshake => replaced,
-            Stage::Departed => None,
-            Stage::Connected | Stage::Closed | Stage::Broken => Some(socket),
-        };
-        take(&mut self.note.sockets, socket);
-        self.note.sockets.extend(cut_off);
-        self.cut_off.extend(cut_off);
-        self.is_awaited |= !self.cut_off.is_empty();
     }
 
     /// It stands for every reader of that export on a machine.
@@ -99,10 +82,8 @@ impl User {
 pub struct Visit {
     users: Users,
     number: u64,
-    /// If the note lists it.
-    socket: Option<ClientSocket>,
-    /// The one that it is taken to follow.
-    replaced: Option<ClientSocket>,
+    /// See [`Note::may_mix_contents`], which looks at the process and so can't be asked under the lock.
+    may_mix_contents: bool,
     pub stage: Stage,
 }
 
@@ -110,12 +91,10 @@ pub struct Visit {
 pub enum Stage {
     Handshake,
     Connected,
-    /// The client has said goodbye, or has hung up at the Unix socket.
+    /// The client has said goodbye.
     Departed,
-    /// The client or a relay has closed its connection over TCP, with no goodbye.
-    Closed,
-    /// Its connection over TCP was reset, or has timed out.
-    Broken,
+    /// The connection has ended with no goodbye, and not by this daemon's doing.
+    HungUp,
 }
 
 /// The living processes of this machine that hold the token. It goes by the notes, and so needs neither daemon nor etcd.
@@ -145,57 +124,59 @@ impl Users {
         let (lasting, copies) = LastingNotes::open(socket)?;
         // A note of this boot replaces its copy.
         let users = copies.into_iter().chain(notes).map(|(number, note)| (number, User::left_by_earlier_daemon(note)));
-        Ok(Users { state: Arc::new(Mutex::new(State { notebook, lasting, users: users.collect() })), vm_readings })
+        let users = Map::from_iter(users);
+        users.iter().for_each(|(number, user)| drop(lasting.put(*number, &user.note)));
+        Ok(Users { state: Arc::new(Mutex::new(State { notebook, lasting, users })), vm_readings })
     }
 
     /// The note is in its file when this returns. A process that comes back by a name is refused if that has come to mean
     /// another token, since its memory doesn't fit the disk any more.
-    pub async fn admit(&self, mut note: Note, socket: ClientSocket) -> Result<Visit, String> {
+    pub async fn admit(&self, note: Note) -> Result<Visit, String> {
         self.vm_readings.enter(&note);
-        let socket = note.reading.and(note.process).is_some_and(Process::reconnects_unasked).then_some(socket);
-        let of_process = self.copies(|it| socket.is_some() && it.note.process == note.process);
-        let closed = Vec::from_iter(of_process.into_iter().flat_map(|it| it.cut_off).filter(|it| !it.is_open()));
-        let (number, replaced, written) = {
+        let (number, written, copied) = {
             let mut state = self.state();
             let number = state.enter(&note)?;
-            let user = state.users.get_mut(&number).expect("it has just been entered");
-            let replaced = socket.and_then(|socket| user.add_socket(socket, &closed));
-            note.sockets = user.note.sockets.clone();
-            state.lasting.put(number, &note);
-            (number, replaced, state.notebook.put(number, note))
+            (number, state.notebook.put(number, note.clone()), state.lasting.put(number, &note))
         };
-        let visit = Visit { users: self.clone(), number, socket, replaced, stage: Stage::Handshake };
-        _ = written.await;
+        let may_mix_contents = note.may_mix_contents();
+        let visit = Visit { users: self.clone(), number, may_mix_contents, stage: Stage::Handshake };
+        let is_noted = match copied.filter(|_| is_plain(&note.export)) {
+            Some(copied) => matches!(timeout(NOTED_WITHIN, copied).await, Ok(Ok(()))),
+            None => written.await.is_ok(),
+        };
+        if !is_noted && may_mix_contents {
+            return Err(format!(
+                "this host can't note the reader of {0:?} on its own disk; read it by the name that `blockpool disk uri \
+                 {0}` gives",
+                note.export
+            ));
+        }
         Ok(visit)
     }
 
-    /// The size that this client was told before a daemon ended its connection.
+    /// The size that this writer was told before a daemon ended its connection.
     pub fn size_known_to(&self, note: &Note) -> Option<u64> {
-        let who =
-            |it: &Note| Some((it.process, it.disk, it.token)).filter(|_| it.process.is_some() || it.token.is_some());
-        let asker = who(note)?;
+        let who = |it: &Note| (it.process, it.disk, it.token);
         self.state()
             .users
             .values()
-            .filter(|it| it.is_awaited && who(&it.note) == Some(asker))
+            .filter(|it| it.is_awaited && who(&it.note) == who(note))
             .map(|it| it.note.size_bytes)
             .max()
     }
 
-    /// What this reader had under the same name before a daemon ended its connection, if that was other content.
+    /// The note of a reader that had other content under this name, and that this one may be (R36).
     pub fn outdated_reading(&self, note: &Note) -> Option<Note> {
-        let now = note.reading?;
-        let differs = |it: &Note| {
-            (it.process, &it.export) == (note.process, &note.export)
-                && it.reading.is_some_and(|then| then.machine == now.machine && (it.disk, then) != (note.disk, now))
-        };
-        let awaited = self.copies(|it| it.is_awaited && differs(&it.note));
+        let content = |it: &Note| (it.disk, it.reading.map(|reading| reading.content));
+        let differs =
+            |it: &Note| (it.process, &it.export) == (note.process, &note.export) && content(it) != content(note);
+        // A connection over TCP or through a relay may be open at this end only.
+        let awaited = self.copies(|it| differs(&it.note) && (it.is_awaited || it.is_unseen_reader()));
         let (unplugged, rest): (Vec<_>, Vec<_>) = awaited.into_iter().partition(User::is_unplugged);
         for User { note: gone, .. } in unplugged {
             self.state().forget(|it| differs(&it.note) && (it.note.disk, it.note.reading) == (gone.disk, gone.reading));
         }
-        let earlier = rest.into_iter().find(User::may_be_reconnecting)?.note;
-        note.process.is_none_or(Process::reconnects_unasked).then_some(earlier)
+        rest.into_iter().map(|it| it.note).find(Note::may_mix_contents)
     }
 
     /// For a token that has no connection.
@@ -293,11 +274,6 @@ impl Users {
     }
 }
 
-/// Only one, since those that the kernel doesn't show are all equal.
-fn take(sockets: &mut Vec<ClientSocket>, socket: ClientSocket) -> Option<ClientSocket> {
-    sockets.iter().position(|it| *it == socket).map(|place| sockets.remove(place))
-}
-
 impl State {
     /// Gives the note's number.
     fn enter(&mut self, note: &Note) -> Result<u64, String> {
@@ -320,10 +296,8 @@ impl State {
         let stands_in = |it: &Note| it.route == Route::Unix && it.export == note.export;
         self.forget(|it| it.is_unseen_writer() && it.note.token == note.token && stands_in(&it.note) && !is_same(it));
         let number = known.unwrap_or_else(rand::random);
-        let user = self.users.entry(number).or_insert_with(|| {
-            let note = Note { sockets: Vec::new(), ..note.clone() };
-            User { note, visits: 0, is_awaited: false, cut_off: Vec::new(), nodes: None }
-        });
+        let new = || User { note: note.clone(), visits: 0, is_awaited: false, nodes: None };
+        let user = self.users.entry(number).or_insert_with(new);
         (user.visits, user.note.size_bytes) = (user.visits + 1, note.size_bytes);
         Ok(number)
     }
@@ -342,27 +316,28 @@ impl Drop for Visit {
         let state = &mut *self.users.state();
         let user = state.users.get_mut(&self.number).expect("a user with a visit is not forgotten");
         user.visits -= 1;
+        let (is_local, is_plain) = (user.note.route == Route::Unix, is_plain(&user.note.export));
         match self.stage {
             Stage::Handshake => {}
-            Stage::Connected if user.note.route == Route::Unix => (user.is_awaited, user.nodes) = (true, None),
+            // Its name can't come to mean other content, and nothing would show its end.
+            _ if user.is_unseen_reader() && !is_plain => user.is_awaited = false,
+            Stage::Connected if is_local => (user.is_awaited, user.nodes) = (true, None),
             Stage::Connected => (user.is_awaited, user.note.route) = (true, Route::Tcp),
-            // Another program on that machine may be the one that is awaited.
-            Stage::Departed if user.is_unseen_reader() => {}
-            // No later snapshot gets its name unless the operator says so (R33).
-            Stage::Closed if user.is_unseen_reader() && user.note.export.contains('/') => {}
+            Stage::HungUp if !is_local || user.is_unseen_reader() => {
+                (user.is_awaited, user.note.route) = (true, Route::Lost)
+            }
+            Stage::HungUp if self.may_mix_contents => (user.is_awaited, user.nodes) = (true, None),
+            // The one that is awaited may be another program, or another drive of this process.
+            _ if self.may_mix_contents => {}
             // It may have been a tool that has looked at an idle VM's disk.
-            Stage::Departed if user.is_unseen_writer() && user.is_awaited => user.note.route = Route::Lost,
-            Stage::Departed => user.is_awaited = false,
-            Stage::Closed | Stage::Broken => (user.is_awaited, user.note.route) = (true, Route::Lost),
-        }
-        if let Some(socket) = self.socket {
-            user.end_socket(socket, self.replaced, self.stage);
+            _ if user.is_unseen_writer() && user.is_awaited => user.note.route = Route::Lost,
+            Stage::Departed | Stage::HungUp => user.is_awaited = false,
         }
         if user.visits == 0 && !user.is_awaited {
             state.lasting.remove(self.number, &user.note);
             state.users.remove(&self.number);
             state.notebook.remove(self.number);
-        } else if self.socket.is_some() || user.visits == 0 && user.note.route == Route::Lost {
+        } else if user.visits == 0 && user.note.route == Route::Lost {
             drop(state.notebook.put(self.number, user.note.clone()));
         }
     }

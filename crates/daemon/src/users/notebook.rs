@@ -1,9 +1,9 @@
 //! The notes' files, in a folder beside the NBD socket. They outlive the daemon, and like the VMs they end with a reboot.
 
 use super::process::{HiddenProcess, Process};
-use super::socket::ClientSocket;
 use blockpool_block::{DiskId, Token, Volume};
 use blockpool_cluster::links::{Reader, Reading};
+use blockpool_cluster::pins::is_plain;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, DirBuilder};
 use std::io;
@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 /// What a client has been given.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Note {
-    /// None if this host can't see it, as over TCP.
+    /// None if this host can't see it, as over TCP, or for a plain name if it may be a relay's.
     pub process: Option<Process>,
     /// For a client of `DISK@NAME` without the above.
     #[serde(default)]
@@ -31,9 +31,9 @@ pub struct Note {
     pub reading: Option<Reading>,
     #[serde(default)]
     pub route: Route,
-    /// For a reader that reconnects unasked: one for each of its drives, whether that is connected or has been cut off.
+    /// Its handshake has shown that the process is the client itself.
     #[serde(default)]
-    pub sockets: Vec<ClientSocket>,
+    pub is_direct: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +51,16 @@ impl Note {
     pub fn reader(&self) -> Option<Reader> {
         let (disk, reading, pid) = (self.disk?, self.reading?, self.process.map(|it| it.pid));
         Some(Reader { export: self.export.clone(), disk, reading, pid, vm: self.process.and_then(Process::vm) })
+    }
+
+    /// Whether its client reads a plain name, and may connect again without telling its user (R36).
+    pub fn may_mix_contents(&self) -> bool {
+        is_plain(&self.export) && self.process.is_none_or(Process::reconnects_unasked)
+    }
+
+    /// Whether its client may outlive this machine's reboot, and must then still be known.
+    pub fn outlives_boot(&self) -> bool {
+        self.process.is_none() && (is_plain(&self.export) || self.token.is_some() && self.route != Route::Unix)
     }
 
     /// That of the disk or image.
@@ -90,7 +100,7 @@ impl Notebook {
         Ok((Notebook(sender), notes))
     }
 
-    /// The receiver is closed once that has been tried.
+    /// The receiver gets an error unless the note has been written.
     pub fn put(&self, number: u64, note: Note) -> oneshot::Receiver<()> {
         let (done, is_done) = oneshot::channel();
         _ = self.0.send(Job::Put(number, Box::new(note), done));
@@ -124,13 +134,14 @@ fn this_boot() -> String {
 
 fn carry_out(folder: &Path, boot: &str, job: Job) -> io::Result<()> {
     match job {
-        Job::Put(number, note, _done) => {
+        Job::Put(number, note, done) => {
             let (path, partial) = (folder.join(number.to_string()), folder.join("partial"));
             let content = serde_json::to_vec(&(boot, note))?;
-            if fs::read(&path).is_ok_and(|noted| noted == content) {
-                return Ok(());
+            if !fs::read(&path).is_ok_and(|noted| noted == content) {
+                fs::write(&partial, content).and_then(|()| fs::rename(partial, path))?;
             }
-            fs::write(&partial, content).and_then(|()| fs::rename(partial, path))
+            _ = done.send(());
+            Ok(())
         }
         Job::Remove(number) => fs::remove_file(folder.join(number.to_string())),
     }

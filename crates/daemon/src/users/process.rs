@@ -1,6 +1,5 @@
 //! A process of this machine, known in a way that no later one with its number passes for.
 
-use super::socket::ClientSocket;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
@@ -8,6 +7,9 @@ use tokio::net::UnixStream;
 
 /// A QEMU gets its disks by one of these, or through a monitor that one of these opens.
 const QEMU_OPTIONS: [&str; 6] = ["-blockdev", "-drive", "-cdrom", "-qmp", "-mon", "-monitor"];
+
+/// These open an export once. They ask for its block status, so their handshakes look like QEMU's.
+const TOOLS: [&str; 3] = ["nbdcopy", "nbddump", "nbdinfo"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Process {
@@ -42,14 +44,13 @@ pub struct LocalClient {
     pub process: Option<Process>,
     /// Only without the above.
     pub hidden: Option<HiddenProcess>,
-    pub socket: ClientSocket,
 }
 
 impl LocalClient {
     pub fn opposite(own: &UnixStream) -> io::Result<LocalClient> {
         let process = own.peer_cred()?.pid().and_then(Process::with_pid);
         let hidden = if process.is_none() { HiddenProcess::opposite(own) } else { None };
-        Ok(LocalClient { process, hidden, socket: ClientSocket::opposite(own) })
+        Ok(LocalClient { process, hidden })
     }
 }
 
@@ -86,6 +87,11 @@ impl Process {
         self.is_qemu()
             || QEMU_OPTIONS.iter().any(|name| self.option(name).is_some())
             || self.program().is_none_or(|name| matches!(&*name, "nbd-client" | "nbdkit"))
+    }
+
+    /// Whether it is known to be an NBD client itself. Any other program may be a relay.
+    pub fn is_known_client(self) -> bool {
+        self.program().is_some_and(|name| TOOLS.contains(&&*name) || self.reconnects_unasked())
     }
 
     fn program(self) -> Option<String> {

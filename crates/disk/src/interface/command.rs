@@ -1,7 +1,7 @@
 //! What operators and the daemon ask of a disk.
 
 use super::head::{Head, MarkChange, Switches};
-use blockpool_block::{AttachmentChange, Image, Incarnation, Refusal, SessionId};
+use blockpool_block::{AttachmentChange, Image, Incarnation, Refusal, SessionId, Token};
 use blockpool_store::{Change, Description, Position};
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +58,7 @@ pub enum Outcome {
     Guessed {
         known: Head,
         content_since: u32,
+        last_writer: Option<Token>,
         description: Description,
     },
 }

@@ -1,6 +1,7 @@
 //! The packaged hook, called as libvirt calls it, on a real cluster. `make check-libvirt` has the real libvirt.
 
 mod migrations;
+mod pins;
 mod resets;
 mod saves;
 
@@ -30,6 +31,8 @@ for last; do :; done
 case $3 in
     --version) cat version ;;
     domuuid) cat uuid ;;
+    list) cat uuid ;;
+    define) cat >defined ;;
     domid) echo 7 ;;
     destroy) touch "destroyed-$last" ;;
     domstate) [ ! -e kill-caller ] || kill -9 $PPID; cat state; echo >>states ;;
@@ -146,8 +149,20 @@ impl<'a> Libvirt<'a> {
 
     /// Gives the metadata, as a save file or a migration would carry it.
     fn start(&self) -> String {
-        self.launch(None, "").unwrap();
+        self.launch(None, &self.stamp_for_plain_names()).unwrap();
         self.metadata()
+    }
+
+    /// A VM that reads plain names stands for one that 0.3.0 has started. Only a stamp that lists them lets it start now.
+    fn stamp_for_plain_names(&self) -> String {
+        let exports = self.devices.split(r#"protocol="nbd" name=""#).skip(1).filter_map(|rest| rest.split('"').next());
+        let entry = |name| format!("<shared name='{name}' version='0000000000000000'/>");
+        let entries = String::from_iter(exports.filter(|name| !name.contains('@')).map(entry));
+        if entries.is_empty() {
+            entries
+        } else {
+            format!("<attachments xmlns='urn:blockpool:libvirt:1'>{entries}</attachments>")
+        }
     }
 
     fn finish_migration(&self) -> String {

@@ -28,6 +28,9 @@ const LAST_HOST: usize = HOSTS - 1;
 pub const NOT_STOPPED: &[&str] = &[
     // These only read.
     "status", "top", "image list", "disk list", "disk check", "disk snapshots", "completions", "libvirt xml", "ca list",
+    "disk uri",
+    // This changes only libvirt's definition of a VM, in one step.
+    "libvirt pin",
     // These write only to a local folder.
     "ca create", "ca enrol", "ca crl", "manual", "disk export",
     // This writes only a boot trace, which is a hint: no read can be wrong for it.

@@ -10,7 +10,7 @@ use blockpool_array::ArrayConfig;
 use blockpool_config::Config;
 use blockpool_lab::array::{Loss, Lost};
 use blockpool_lab::cluster::{ArraySpec, Backend, Lab, LabSpec, Node, OPERATORS_MOUNT};
-use blockpool_nbd::Client;
+use blockpool_nbd::{Client, Negotiation, Uri};
 use etcd_client::{Certificate, ConnectOptions, GetOptions, Identity, TlsOptions};
 use rustix::process::{Pid, Signal};
 use serde_json::Value;
@@ -292,7 +292,11 @@ impl Site {
     }
 
     async fn connect(&self, host: usize, name: &str) -> Result<Client> {
-        Ok(Client::connect(&self.lab.host(host).nbd.replace("{disk}", name).parse()?).await?)
+        let uri: Uri = self.lab.host(host).nbd.replace("{disk}", name).parse()?;
+        // As libnbd does, so that the host doesn't take this process for a relay whose reader may come back.
+        let negotiation = Negotiation::start(uri.address.connect().await?).await?.asking_for_block_size();
+        let (stream, info) = negotiation.go(&uri.export).await?;
+        Ok(Client::new(stream, info))
     }
 
     fn within<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {

@@ -85,7 +85,13 @@ must_say() { say "$@" >/dev/null || no_scene "the guest of $2 can't ${*:3}"; }
 answers() { T=2 say "$1" "$2" true >/dev/null; }
 booted() { await 150 answers "$@" || no_scene "$2 doesn't boot on host-$1"; }
 is_stamped() { vsh "$1" dumpxml "$2" | grep -q urn:blockpool; }
-start() { must_vsh "$1" start "$2"; booted "$@"; await 10 is_stamped "$@" || :; }
+# A VM that reads plain names stands for one that 0.3.0 has started. Only a stamp that lists them lets it start now.
+stamp_plain_names() {
+  local entries
+  entries=$(vsh "$1" dumpxml --inactive "$2" | sed -n "s|.*<source protocol='nbd' name='\([^@']*\)'.*|<shared name='\1' version='0000000000000000'/>|p")
+  [ -z "$entries" ] || must_vsh "$1" metadata --config "$2" --uri urn:blockpool:libvirt:1 --key blockpool --set "<attachments>$entries</attachments>"
+}
+start() { stamp_plain_names "$@"; must_vsh "$1" start "$2"; booted "$@"; await 10 is_stamped "$@" || :; }
 address() { /usr/bin/python3 -c 'import json,sys; print(json.load(open(sys.argv[1]))["hosts"][int(sys.argv[2])]["address"].split(":")[0])' "$L/lab.json" "$1"; }
 # migrate FROM TO VM OPTION...
 migrate() { vsh "$1" migrate --live "${@:4}" --migrateuri "tcp://$(address "$2")" "$3" "qemu+unix:///system?socket=$W/host-$2/run/libvirt-sock"; }

@@ -43,8 +43,9 @@ impl Client {
         client
     }
 
+    /// Asks for the block size, as libnbd does.
     pub fn go(&mut self, export: &[u8]) -> io::Result<u32> {
-        self.option(OPTION_GO, &[&(export.len() as u32).to_be_bytes(), export, &[0, 0]].concat())
+        self.option(OPTION_GO, &[&(export.len() as u32).to_be_bytes(), export, &[0, 1, 0, 3]].concat())
     }
 
     /// Gives the type of the last reply.

@@ -5,7 +5,6 @@ use crate::harness::{Cluster, MIB, Run, nbd, tool, wait_until};
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::cluster::{Backend, LabSpec, Node};
 use serde_json::Value;
-use std::io::ErrorKind::{ConnectionReset, UnexpectedEof};
 
 const ETCD: Node = Node::Etcd(0);
 
@@ -141,15 +140,12 @@ fn a_copy_does_not_get_a_deleted_disk_served() {
     put_copy_back_unnoticed(&cluster);
     cluster.start_all_hosts().unwrap();
     // It waits for its folder, and so does a reader, until the name is deleted again.
-    let mut reader = cluster.connect(1, "vm");
-    reader.send(&nbd::request(nbd::READ, 0, 4096)).unwrap();
+    let mut reader = nbd::Client::negotiating(&cluster.socket(1));
+    let handshake = std::thread::spawn(move || reader.go(b"vm").unwrap());
     cluster.wait_for_state("vm", "waiting");
     cluster.ok("disk delete unread");
     cluster.ok("disk delete vm --force");
-    match reader.reply() {
-        Ok(error) => assert_ne!(error, 0, "a deleted disk is served"),
-        Err(error) => assert!(matches!(error.kind(), UnexpectedEof | ConnectionReset), "{error}"),
-    }
+    assert_ne!(handshake.join().unwrap(), nbd::REPLY_ACK, "a deleted disk is served");
 }
 
 #[test]

@@ -1,0 +1,123 @@
+//! What a VM only reads has a pinned name (R36).
+
+use super::*;
+
+const CD: &str = DISKS[1];
+const PLAIN: &str = "by its plain name";
+
+fn plain_drive(libvirt: &Libvirt, name: &str) -> String {
+    let xml = libvirt.blockpool(&["xml", CD, "--as", "vm"]).succeeds();
+    xml.replace(&format!("{CD}@vm"), name).replace("</disk>", "<readonly/></disk>")
+}
+
+fn pinned_export(cluster: &Cluster, name: &str) -> String {
+    cluster.ok(&format!("disk uri {name} --host host-0")).trim().parse::<blockpool_nbd::Uri>().unwrap().export
+}
+
+fn opens(cluster: &Cluster, host: usize, export: &str) -> bool {
+    nbd::Client::negotiating(&cluster.socket(host)).go(export.as_bytes()).unwrap() == nbd::REPLY_ACK
+}
+
+/// Runs `libvirt pin`, and takes on the definition that it has left.
+fn pin(libvirt: &mut Libvirt) -> String {
+    libvirt.put("devices", &libvirt.devices);
+    let said = libvirt.blockpool(&["pin", "--", VM]).succeeds();
+    let defined = fs::read_to_string(libvirt.folder.join("defined")).unwrap();
+    libvirt.devices = defined.split_once("<devices>").unwrap().1.split_once("</devices>").unwrap().0.into();
+    said
+}
+
+#[test]
+fn a_boot_needs_pinned_names_and_pin_puts_them_into_the_definition() {
+    let cluster = cluster();
+    cluster.ok("disk create apps --layered --size 1MiB");
+    cluster.ok("disk snapshot apps stable");
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let (own, names) = (libvirt.devices.clone(), [CD, "apps/stable"]);
+    libvirt.devices += &names.map(|name| plain_drive(&libvirt, name)).concat();
+    assert_refused(libvirt.launch(None, ""), &format!("blockpool libvirt pin {UUID}"));
+    assert!(is_detached(&cluster));
+
+    let lines = names.map(|name| format!("{name} is now {}", pinned_export(&cluster, name)));
+    assert_eq!(Vec::from_iter(pin(&mut libvirt).lines()), lines);
+    assert!(libvirt.devices.starts_with(&own), "{}", libvirt.devices);
+    assert_eq!(pin(&mut libvirt), "");
+
+    // A rollout.
+    let old = pinned_export(&cluster, CD);
+    cluster.write(2, CD, 0, &[1; 512]);
+    assert!(libvirt.devices.contains(&old) && !opens(&cluster, 0, &old));
+    let new = pinned_export(&cluster, CD);
+    assert_eq!(pin(&mut libvirt).trim(), format!("{old} is now {new}"));
+    assert!(libvirt.devices.contains(&new));
+    assert_eq!(cluster.connect(0, &new).read(0, 512), [1; 512]);
+    libvirt.launch(None, "").unwrap();
+}
+
+#[test]
+fn a_vm_with_no_disk_to_attach_needs_pinned_names_at_a_boot() {
+    let cluster = cluster();
+    let mut libvirt = Libvirt::new(&cluster, 0, &[]);
+    libvirt.devices = plain_drive(&libvirt, CD);
+    libvirt.put(&format!("run/libvirt/qemu/{VM}.xml"), "<job type='none' async='start'/>");
+    assert_refused(libvirt.launch(None, ""), PLAIN);
+    libvirt.devices = libvirt.blockpool(&["xml", CD, "--read-only"]).succeeds();
+    libvirt.launch(None, "").unwrap();
+}
+
+#[test]
+fn a_revert_is_refused_if_the_snapshots_stamp_has_missed_a_cd_with_a_plain_name() {
+    let cluster = cluster();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let snapshot = libvirt.start();
+    libvirt.put(&format!("var/lib/libvirt/qemu/snapshot/{VM}/before.xml"), &snapshot);
+    libvirt.release("destroyed");
+    libvirt.devices += &plain_drive(&libvirt, CD);
+    cluster.write(2, CD, 0, &[1; 512]);
+    assert_refused(libvirt.launch(None, &snapshot), PLAIN);
+}
+
+#[test]
+fn a_saved_vm_keeps_its_pinned_disk_and_is_not_restored_once_that_has_changed() {
+    let cluster = cluster();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.devices += &libvirt.blockpool(&["xml", CD, "--read-only", "--target", "vdb"]).succeeds();
+    let export = pinned_export(&cluster, CD);
+    assert!(libvirt.devices.contains(&export) && libvirt.devices.contains("<readonly/>"), "{}", libvirt.devices);
+    libvirt.start();
+    libvirt.launch(Some("restore"), &libvirt.save()).unwrap();
+    let saved = libvirt.save();
+    wait_until("the disk is detached", || is_detached(&cluster));
+    assert!(cluster.fails(&format!("disk delete {CD}")).contains("a saved VM reads"));
+    cluster.write(2, CD, 0, &[1; 512]);
+    assert_refused(libvirt.launch(Some("restore"), &saved), CHANGED);
+    // No hook is needed for that, so it also holds for a save or a migration that a daemon has missed.
+    assert!((0..3).all(|host| !opens(&cluster, host, &export)));
+}
+
+#[test]
+fn a_saved_vm_keeps_the_image_and_the_snapshot_that_it_reads_by_pinned_names() {
+    let cluster = cluster_of_clones();
+    cluster.ok(&format!("disk snapshot {CD} stable"));
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    for name in ["v101".into(), format!("{CD}/stable")] {
+        libvirt.devices += &libvirt.blockpool(&["xml", &name, "--read-only"]).succeeds();
+    }
+    libvirt.start();
+    let saved = libvirt.save();
+    wait_until("the disk is detached", || is_detached(&cluster));
+    for command in ["image delete v101".into(), format!("disk delete-snapshot {CD} stable")] {
+        assert!(cluster.fails(&command).contains("a saved VM reads"), "{command}");
+    }
+    libvirt.launch(Some("restore"), &saved).unwrap();
+}
+
+#[test]
+fn a_read_only_disk_is_plugged_in_by_its_pinned_name_with_no_attachment() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.start();
+    libvirt.blockpool(&["plug", "--read-only", "--target", "vdb", "--", VM, CD]).succeeds();
+    assert!(fs::read_to_string(libvirt.folder.join("device")).unwrap().contains(&pinned_export(&cluster, CD)));
+    assert!(attachments(&cluster, CD).is_empty());
+}
