@@ -79,6 +79,27 @@ pub enum FolderOp {
 
     /// Gives `Room`.
     Room,
+    /// Gives `Reserve`.
+    Reserve(ReserveOp),
+}
+
+/// The *reserve* is files that only hold room, for work that must go on when the array is full (D6). No data depends on
+/// them, so these requests may land late, or twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReserveOp {
+    Look,
+    /// Deletes one file. Fails with `Full` if none is left.
+    Spend,
+    /// Makes the spent files again, if the array has room for them all.
+    Refill,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reserve {
+    /// What its files hold.
+    pub bytes: u64,
+    /// Some have been spent.
+    pub is_short: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +112,7 @@ pub enum FolderReply {
     Bytes(Bytes),
     Length(u64),
     Room(Room),
+    Reserve(Reserve),
 }
 
 /// The space of the whole array.
@@ -127,7 +149,7 @@ impl FolderOp {
     pub fn folder(&self) -> Option<Folder> {
         use FolderOp::*;
         match self {
-            ListFolders | Room => None,
+            ListFolders | Room | Reserve(_) => None,
             MakeDraft { disk } | Publish { disk, .. } => Some(Folder::Draft(*disk)),
             ReadHead { disk } | ConfirmHead { disk, .. } | SwapHead { disk, .. } | KeepGivenUp { disk, .. } => {
                 Some(Folder::Disk(*disk))
@@ -150,7 +172,11 @@ impl FolderOp {
     pub fn only_looks(&self) -> bool {
         use FolderOp::*;
         let is_about_a_file = matches!(self, Read { .. } | ReadBack { .. } | Length { .. });
-        is_about_a_file || matches!(self, ListFolders | ListFiles { .. } | ReadHead { .. } | ConfirmHead { .. } | Room)
+        is_about_a_file
+            || matches!(
+                self,
+                ListFolders | ListFiles { .. } | ReadHead { .. } | ConfirmHead { .. } | Room | Reserve(ReserveOp::Look)
+            )
     }
 }
 

@@ -287,7 +287,7 @@ async fn find_array(
     // Of hosts that start at once on different copies, one has recorded its visit, and the others find it missing.
     wait_for_array(etcd, &array, host).await?;
     let keeper = array.clone();
-    tokio::spawn(async move { keeper.keep_spare_room().await });
+    tokio::spawn(async move { keeper.prepare().await });
     Ok(array)
 }
 

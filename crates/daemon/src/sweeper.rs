@@ -7,9 +7,10 @@
 use super::fence_agent::FenceAgent;
 use super::mailbox::{Event, Mailbox};
 use blockpool_array::Array;
+use blockpool_array::LOW_ROOM_BYTES;
 use blockpool_block::{Cell, DiskId, Folder, FolderOp, FolderReply, HostId, Incarnation, Map, SessionId, Set};
 use blockpool_cluster::etcd::{Etcd, EtcdError, Named, Roster};
-use blockpool_disk::{Command, CommandError, Head, Outcome, Tenure, Trouble};
+use blockpool_disk::{Command, Head, Outcome, Tenure};
 use futures::FutureExt;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use rand::seq::SliceRandom;
@@ -33,8 +34,7 @@ const ABANDONED_AT_ONCE: usize = 8;
 const CLOSED_AT_ONCE: usize = 2;
 /// A command that has lost its claim has ended long before.
 const DRAFTS_EVERY: Duration = Duration::from_secs(3600);
-/// With less free room than this, and less than half of the array, batches will soon be refused. The cleaner's copies
-/// still fit.
+/// With less free room than this, and less than half of the array, batches will soon be refused.
 const SCARCE_BYTES: u64 = 1 << 30;
 /// While room stays scarce, disks are asked for it this often.
 const ASK_FOR_ROOM_EVERY: Duration = Duration::from_secs(20);
@@ -176,13 +176,13 @@ impl Sweeper {
 
     /// Each host asks the disks that it owns, and the first one those that are closed (D6).
     async fn ask_for_room(&self, members: watch::Receiver<Arc<Roster>>) {
-        let (mut cleaned, mut was_scarce) = (Map::<DiskId, Head>::default(), false);
+        let mut cleaned = Map::<DiskId, Head>::default();
         loop {
             sleep(PAUSE).await;
             let Ok(FolderReply::Room(room)) = self.array.folder(FolderOp::Room).await else { continue };
             let is_scarce = room.free_bytes < SCARCE_BYTES.min(room.total_bytes / 2);
-            if std::mem::replace(&mut was_scarce, is_scarce) && !is_scarce {
-                self.array.keep_spare_room().await.ok();
+            if room.free_bytes < LOW_ROOM_BYTES {
+                self.array.grow_reserve().await.ok();
             }
             if !is_scarce {
                 cleaned.clear();
@@ -202,15 +202,9 @@ impl Sweeper {
         }
     }
 
-    /// The spare room is given up only for a disk that needs it, and just before its use, since others may take it.
     async fn make_room(&self, disk: DiskId) -> Option<Head> {
-        loop {
-            match self.mailbox.command(disk, Command::MakeRoom).await? {
-                Ok(Outcome::Done(head)) => return Some(head),
-                Err(CommandError::Waits(Trouble::Full)) if self.array.free_room_to_clean().await => {}
-                _ => return None,
-            }
-        }
+        let Ok(Outcome::Done(head)) = self.mailbox.command(disk, Command::MakeRoom).await? else { return None };
+        Some(head)
     }
 
     /// Skips those that still have the head with which they were `cleaned`, and those that wait for a fence.

@@ -49,6 +49,12 @@ impl Cut {
         self.entries.len()
     }
 
+    /// The zeroed ranges that give their space back.
+    pub fn trims(&self) -> Vec<BlockRange> {
+        let trims = self.entries.iter().filter(|(_, (_, block))| block.is_zero() && !block.keeps_space());
+        trims.map(|(start, (end, _))| *start..*end).collect()
+    }
+
     fn put(&mut self, range: BlockRange, block: Block) {
         while let Some((&start, &(end, _))) = self.entries.range(..range.end).next_back()
             && end > range.start

@@ -4,7 +4,7 @@ use crate::files::OP_BYTES;
 use crate::io::{HomeOp, Io, Purpose};
 use blockpool_block::{
     ArrayError, BLOCK_BYTES, Block, BlockAddr, DiskId, FileName, Folder, FolderError, FolderOp, FolderReply,
-    FolderResult, HeadName, Payload, Random, Room, Volume, VolumeId,
+    FolderResult, HeadName, Payload, Random, Reserve, ReserveOp, Room, Volume, VolumeId,
 };
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -20,8 +20,17 @@ pub struct MemoryArray(Arc<Mutex<State>>);
 struct State {
     folders: BTreeMap<Folder, Directory>,
     volumes: BTreeMap<VolumeId, Blocks>,
+    /// Without the reserve.
     capacity_bytes: Option<u64>,
+    reserve: ReserveFiles,
     ops: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct ReserveFiles {
+    all: u64,
+    spent: u64,
+    bytes_each: u64,
 }
 
 #[derive(Clone, Default)]
@@ -128,7 +137,20 @@ impl State {
     }
 
     fn free_bytes(&self) -> u64 {
-        self.capacity_bytes.map_or(u64::MAX / 2, |capacity| capacity.saturating_sub(self.used_bytes()))
+        let freed = self.reserve.spent * self.reserve.bytes_each;
+        self.capacity_bytes.map_or(u64::MAX / 2, |capacity| (capacity + freed).saturating_sub(self.used_bytes()))
+    }
+
+    fn use_reserve(&mut self, op: ReserveOp) -> Result<Reserve, FolderError> {
+        let fits = self.capacity_bytes.is_none_or(|capacity| self.used_bytes() <= capacity);
+        let ReserveFiles { all, spent, bytes_each } = &mut self.reserve;
+        match op {
+            ReserveOp::Spend if spent == all => return Err(FolderError::Full),
+            ReserveOp::Spend => *spent += 1,
+            ReserveOp::Refill if fits => *spent = 0,
+            ReserveOp::Refill | ReserveOp::Look => {}
+        }
+        Ok(Reserve { bytes: (*all - *spent) * *bytes_each, is_short: *spent > 0 })
     }
 
     /// On a full array, the part that fits lands.
@@ -184,6 +206,7 @@ impl State {
                 self.folders.entry(Folder::GivenUp(disk)).or_default().files.insert(file, kept);
             }
             FolderOp::Close { .. } => {}
+            FolderOp::Reserve(op) => return self.use_reserve(op).map(FolderReply::Reserve),
             FolderOp::Room => {
                 let free_bytes = self.free_bytes();
                 let total_bytes = self.capacity_bytes.unwrap_or(free_bytes + self.used_bytes());
@@ -262,6 +285,11 @@ impl MemoryArray {
     /// Writes fail once the folders take this much.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.state().capacity_bytes = bytes;
+    }
+
+    /// A new array has no reserve. Its room comes on top of the capacity, and doesn't count as used.
+    pub fn set_reserve(&self, files: u64, bytes_each: u64) {
+        self.state().reserve = ReserveFiles { all: files, spent: 0, bytes_each };
     }
 
     /// Each file and volume loses none, some or all of its unflushed blocks.

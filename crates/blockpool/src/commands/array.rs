@@ -49,7 +49,7 @@ pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
         super::upgrade::keep_own_floor(&Notices::new(array.clone(), cluster)).await?;
         ensure_empty(&array).await?;
     }
-    array.keep_spare_room().await?;
+    array.prepare().await?;
     if take_over {
         etcd.forget_visits().await?;
     }

@@ -4,7 +4,7 @@
 //! what those addresses then hold into a pack. At the next start, a block that the pool lacks comes from there.
 
 use super::array::Array;
-use super::room::Room;
+use super::room;
 use crate::interface::output::Output;
 use crate::policy::forecast::OP_BLOCKS;
 use crate::runtime::signal::race;
@@ -155,8 +155,7 @@ async fn save(disk: &Disk, addrs: &[BlockAddr]) -> Option<()> {
     }
     let old = Pack::find(&array, disk.id(), Purpose::Upkeep).await;
     let lacking = blocks.iter().filter(|(it, _)| old.as_ref().is_none_or(|old| old.chunk_of(it).is_none())).count();
-    let bytes = (blocks.len() * BLOCK_BYTES) as u64;
-    if lacking * LACKING_SHARE <= blocks.len() || !Room::default().take(disk, bytes).await {
+    if lacking * LACKING_SHARE <= blocks.len() || !room::is_reserve_whole(disk).await {
         return None;
     }
     let writer = PackWriter::begin(&array, (disk.id(), epoch), disk.config.store, blocks.len(), old.as_ref());

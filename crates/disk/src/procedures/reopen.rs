@@ -164,6 +164,7 @@ pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Res
     };
     let mut end = prospect.position;
     if end.is_spare() {
+        let array = Array::of(disk).spending_reserve();
         end = store_extension(&array, &view, prospect.head.epoch, headless_after(end), disk.config.store).await?;
     }
     // The segment has two copies, so a full or damaged array must not stop the reopen for the third.

@@ -35,7 +35,7 @@ async fn write(disk: Disk, epoch: Epoch) {
         return;
     };
     let holder = if is_stopping(&disk) { rank } else { INTERIM_HOLDER + rank };
-    let (array, mut backoff) = (Array::for_writes_since(&disk, since), Backoff::default());
+    let (array, mut backoff) = (Array::for_writes_since(&disk, since).spending_reserve(), Backoff::default());
     let _urgent = disk.batch_under_way(since);
     let position = loop {
         let rescued = async {
@@ -76,7 +76,8 @@ fn is_stopping(disk: &Disk) -> bool {
 async fn record_at_stop(disk: Disk, rescue: Position) {
     disk.until(|_| is_stopping(&disk).then_some(())).await;
     let mut backoff = Backoff::default();
-    while let Err(error) = blockpool_store::record(&Array::of(&disk), disk.id(), rescue, None).await {
+    while let Err(error) = blockpool_store::record(&Array::of(&disk).spending_reserve(), disk.id(), rescue, None).await
+    {
         let _shown = disk.state().troubles.show(error.into());
         // The disk may have been deleted, which ends this task.
         look(&disk).await.ok();

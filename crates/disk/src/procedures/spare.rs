@@ -80,5 +80,5 @@ async fn write(disk: &Disk, epoch: Epoch) -> Result<(), Error> {
 
 async fn try_to_write(disk: &Disk, spare: &Spare, since: Time) -> Result<Position, Error> {
     let _urgent = disk.batch_under_way(since);
-    spare.write(&Array::for_writes_since(disk, since), disk.id(), disk.config.store).await
+    spare.write(&Array::for_writes_since(disk, since).spending_reserve(), disk.id(), disk.config.store).await
 }

@@ -31,8 +31,6 @@ pub(crate) async fn make_room(disk: &Disk) -> Result<Head, CommandError> {
     };
     if !room::may_be_made(disk, &view) {
         return Ok(head);
-    } else if room::is_used_up(disk).await {
-        return Err(Trouble::Full.into());
     } else if head.tenure != Tenure::Closed {
         disk.change(|state| state.owner_of(head.epoch).map(|owner| owner.owes_room = true));
         return Ok(head);
@@ -75,7 +73,7 @@ async fn take_steps(disk: &Disk, mut head: Head, is_full: bool) -> Result<Head, 
 
 /// None if nothing is left to do.
 async fn step(disk: &Disk, head: &Head, base: &View, is_full: bool) -> Result<Option<View>, CommandError> {
-    let array = Array::with_session(disk, head.home_writer);
+    let array = Array::with_session(disk, head.home_writer).spending_reserve();
     let deleted = delete_unneeded(&array, head.epoch, base).await?;
     disk.io.stats().files_deleted += deleted as u64;
     let mut writer = Writer::new(base.clone(), head.epoch, disk.config.store);

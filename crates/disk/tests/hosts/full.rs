@@ -36,6 +36,7 @@ fn a_disk_that_fills_the_array_copies_what_is_live_out_of_its_segments() {
 #[test]
 fn a_cleaning_whose_commit_meets_a_full_array_needs_only_room_for_the_commit() {
     let mut rig = Rig::new(3, 1 << 30, 20_000);
+    rig.array.set_reserve(0, 0);
     let disk = rig.create();
     let client = rig.attach(0, disk);
     let files = |rig: &Rig| rig.array.files(Folder::Disk(disk));

@@ -2,6 +2,7 @@
 
 mod faults;
 mod guests;
+mod reserve;
 mod resets;
 mod rig;
 

@@ -114,6 +114,7 @@ impl Rig {
             array_calls: 0,
             errands: 0,
         };
+        rig.array.set_reserve(16, 1 << 20);
         rig.list_living_hosts();
         rig.run_for(Duration::from_millis(200));
         rig

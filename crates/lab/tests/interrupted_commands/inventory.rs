@@ -17,7 +17,7 @@ const NOT_COUNTED: &[&str] = &[
     ".blockpool/marker.after-",
     ".blockpool/visits",
     ".blockpool/chute.spare.",
-    ".blockpool/spare-room.",
+    ".blockpool/reserve",
     "/blockpool/counted/",
     "/blockpool/generation",
     "/blockpool/latest-visit",

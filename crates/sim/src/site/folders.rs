@@ -33,6 +33,9 @@ impl Folders {
     }
 
     pub fn perform(&self, op: FolderOp) -> FolderResult {
+        if let FolderOp::Reserve(_) = op {
+            return Ok(FolderReply::Reserve(Default::default()));
+        }
         let Some(disk) = op.folder().map(Folder::disk) else { return Ok(FolderReply::Room(ROOM)) };
         let mut folders = self.0.borrow_mut();
         let Directory { head, files } = folders.entry(disk).or_default();

@@ -12,7 +12,7 @@ mod head;
 mod names;
 
 use super::directory::{Attributes, Directory, if_present, remove_folder, room_around};
-use blockpool_block::{DiskId, FileName, Folder, FolderError, FolderOp, FolderReply, FolderResult};
+use blockpool_block::{DiskId, FileName, Folder, FolderError, FolderOp, FolderReply, FolderResult, ReserveOp};
 use contents::Contents;
 use names::{Medium, Place};
 use std::fs::{self, File};
@@ -155,6 +155,9 @@ impl Folders {
                 self.close(*folder);
                 Ok(FolderReply::Done)
             }
+            // Only an array with a marker has a reserve.
+            FolderOp::Reserve(ReserveOp::Spend) => Err(ErrorKind::StorageFull.into()),
+            FolderOp::Reserve(_) => Ok(FolderReply::Reserve(Default::default())),
             FolderOp::Room => Ok(FolderReply::Room(room_around(array.path())?)),
         }
     }

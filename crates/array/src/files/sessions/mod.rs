@@ -12,7 +12,7 @@ pub use marks::{MarkFiles, Root};
 
 use super::directory::{Directory, if_present};
 use super::handles::Handle;
-use super::spare_room::SpareRoom;
+use super::reserve;
 use super::writer::Writer;
 use crate::fencing::{self, ALL_SESSIONS, Counter, LOOK_EVERY, Marks, StandIn, WriterId};
 use crate::{Change, Error, FenceConfig, Host};
@@ -25,6 +25,9 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
+
+/// A writer makes so many empty files, and each takes an inode.
+const WRITERS_RESERVE_FILES: usize = 5;
 
 /// Long enough for a live holder to answer. With no agent the caller only asks again, so it needs no more.
 const LEAST_GRACE: Duration = Duration::from_secs(2);
@@ -74,7 +77,9 @@ impl Sessions {
         }
         let root = self.root_of(directory).map_err(|error| self.failure(&error))?;
         let started = Writer::start(&root, host).or_else(|error| match error.kind() {
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded if SpareRoom::Writer.free(directory) => {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+                if reserve::spend(directory, WRITERS_RESERVE_FILES).is_ok() =>
+            {
                 Writer::start(&root, host)
             }
             _ => Err(error),

@@ -14,6 +14,8 @@ impl World {
         self.trace(|| format!("{:?}", self.plan));
         (0..self.nodes.len()).for_each(|host| self.start(host));
         self.keep_membership()?;
+        // Enough for some rescues and checkpoints, and not for all.
+        self.array.contents.set_reserve(4, 16 << 10);
         self.array.written = (self.plan.scene == Scene::GoingBack).then(Default::default);
         self.run_for(Duration::from_millis(200))?;
         if self.plan.scene != Scene::NoEtcd {

@@ -1,0 +1,191 @@
+//! Files that only hold room on the array, for work that must go on when it is full (D6).
+//!
+//! ```text
+//! .blockpool/reserve/TIER-N         a whole file
+//! .blockpool/reserve/TIER-N.part    one that is being written
+//! .blockpool/reserve/TIER.kept      the tier has been whole, so a file that it lacks has been spent
+//! ```
+//!
+//! Hosts change these without a lock. Several may write the same file, and a request may land late. At worst a file is
+//! written twice or spent needlessly, since no data depends on any.
+
+use super::directory::{Directory, if_present, room_around};
+use crate::LOW_ROOM_BYTES;
+use blockpool_block::{Reserve, ReserveOp, Room};
+use rand::seq::SliceRandom;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+
+const FOLDER: &str = ".blockpool/reserve";
+/// Up to 0.3.0 these held the room.
+const FORMER_FILES: [&str; 3] =
+    [".blockpool/spare-room.writer", ".blockpool/spare-room.cleaner", ".blockpool/spare-room.recover"];
+
+/// The reserve takes at most one part in so many of an array, unless its small files alone are more.
+const ARRAY_SHARE: u64 = 16;
+
+struct Tier {
+    name: &'static str,
+    file_bytes: u64,
+    most_files: u64,
+}
+
+/// Every array has these. They hold the room and the inodes for `recover`, or for a few checkpoints.
+const SMALL: Tier = Tier { name: "small", file_bytes: 256 << 10, most_files: 16 };
+/// Room for the cleaner's copies of a few segments, or for the logs of a few hosts.
+const LARGE: Tier = Tier { name: "large", file_bytes: 4 << 20, most_files: 63 };
+
+type Names = BTreeSet<String>;
+
+pub(super) fn run(array: &Directory, op: ReserveOp) -> io::Result<Reserve> {
+    match op {
+        ReserveOp::Look => {}
+        ReserveOp::Spend => spend(array, 1)?,
+        ReserveOp::Refill => fill(array, |tier, names, _| names.contains(&tier.marker()))?,
+    }
+    let (names, room) = (list(array)?, room_around(array.path())?);
+    let held = |tier: &Tier| tier.files().filter(|file| names.contains(file)).count() as u64 * tier.file_bytes;
+    let is_short = |tier: &Tier| names.contains(&tier.marker()) && !tier.missing(&names, room).is_empty();
+    Ok(Reserve { bytes: held(&SMALL) + held(&LARGE), is_short: is_short(&SMALL) || is_short(&LARGE) })
+}
+
+/// Makes the files that this array should have by now, and has never had.
+pub(super) fn grow(array: &Directory) -> io::Result<()> {
+    fill(array, |tier, names, room| {
+        let is_due = tier.name == SMALL.name || room.free_bytes < LOW_ROOM_BYTES;
+        // Batches must not come to wait for room that they had a moment ago.
+        let has_room = room.free_bytes / 2 >= tier.missing(names, room).len() as u64 * tier.file_bytes;
+        names.contains(&tier.marker()) || is_due && has_room
+    })
+}
+
+/// Deletes up to so many files, the large ones first. Fails if there are none.
+pub(super) fn spend(array: &Directory, files: usize) -> io::Result<()> {
+    let names = list(array)?;
+    let whole = LARGE.files().chain(SMALL.files()).filter(|file| names.contains(file));
+    let parts = names.iter().filter(|name| name.ends_with(".part")).cloned();
+    let paths = whole.chain(parts).map(|name| format!("{FOLDER}/{name}")).chain(FORMER_FILES.map(String::from));
+    let mut spent = 0;
+    for path in paths {
+        // Another host may have been faster, and needs that room itself.
+        spent += usize::from(if_present(fs::remove_file(array.join(path)))?.is_some());
+        if spent == files {
+            break;
+        }
+    }
+    if spent == 0 {
+        return Err(ErrorKind::StorageFull.into());
+    }
+    // Some file systems reuse space only once its release is durable.
+    _ = array.sync(FOLDER).or_else(|_| array.sync(".blockpool"));
+    Ok(())
+}
+
+/// Enough for the notices and the marker that `blockpool recover` writes.
+pub(super) fn spend_for_recovery(array: &Directory) -> io::Result<()> {
+    spend(array, SMALL.most_files as usize)
+}
+
+fn list(array: &Directory) -> io::Result<Names> {
+    // Asking the server makes a client of NFS forget an old listing.
+    if array.attributes(FOLDER)?.is_none() {
+        return Ok(Names::new());
+    }
+    fs::read_dir(array.join(FOLDER))?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
+fn fill(array: &Directory, is_wanted: impl Fn(&Tier, &Names, Room) -> bool) -> io::Result<()> {
+    let (names, room) = (list(array)?, room_around(array.path())?);
+    let tiers = [SMALL, LARGE].into_iter().filter(|tier| is_wanted(tier, &names, room));
+    let tiers = Vec::from_iter(tiers.map(|tier| (tier.missing(&names, room), tier)));
+    // A part of what has been spent would be taken from whoever is still using it.
+    if tiers.iter().map(|(missing, tier)| missing.len() as u64 * tier.file_bytes).sum::<u64>() > room.free_bytes {
+        return Ok(());
+    }
+    for (mut missing, tier) in tiers {
+        let is_new = !names.contains(&tier.marker());
+        if is_new {
+            array.make_folder(FOLDER)?;
+        }
+        // Hosts that refill at once then share the work.
+        missing.shuffle(&mut rand::rng());
+        missing.iter().try_for_each(|name| make(array, &format!("{FOLDER}/{name}"), tier.file_bytes))?;
+        if is_new {
+            File::create(array.join(FOLDER).join(tier.marker()))?;
+            FORMER_FILES.iter().try_for_each(|file| array.remove(file))?;
+        }
+    }
+    Ok(())
+}
+
+fn make(array: &Directory, path: &str, bytes: u64) -> io::Result<()> {
+    if array.attributes(path)?.is_some() {
+        return Ok(());
+    }
+    // Zeros, or the same bytes in each file, would take no room on storage that compresses or deduplicates.
+    let (part, mut content) = (format!("{path}.part"), vec![0; bytes as usize]);
+    rand::fill(&mut content[..]);
+    let mut file = File::options().write(true).create(true).truncate(false).open(array.join(&part))?;
+    let written = file.write_all(&content).and_then(|()| file.sync_all());
+    // NFS keeps a file that this machine has open.
+    drop(file);
+    written.inspect_err(|_| _ = array.remove(&part))?;
+    // Another host that writes it too may have renamed it.
+    if_present(fs::rename(array.join(&part), array.join(path))).map(drop)
+}
+
+impl Tier {
+    fn marker(&self) -> String {
+        format!("{}.kept", self.name)
+    }
+
+    fn files(&self) -> impl Iterator<Item = String> {
+        (0..self.most_files).map(|index| format!("{}-{index}", self.name))
+    }
+
+    /// Those that an array of this size should have, and lacks.
+    fn missing(&self, names: &Names, room: Room) -> Vec<String> {
+        let beyond_small = (room.total_bytes / ARRAY_SHARE).saturating_sub(SMALL.most_files * SMALL.file_bytes);
+        let wanted = if self.name == SMALL.name { self.most_files } else { beyond_small / self.file_bytes };
+        self.files().take(wanted as usize).filter(|file| !names.contains(file)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn array() -> (tempfile::TempDir, Directory) {
+        let folder = tempfile::tempdir().unwrap();
+        let array = Directory::open(folder.path(), 0).unwrap();
+        array.make_folder(".blockpool").unwrap();
+        (folder, array)
+    }
+
+    #[test]
+    fn spent_files_are_missed_until_they_are_refilled() {
+        let (_folder, array) = array();
+        assert_eq!(run(&array, ReserveOp::Refill).unwrap(), Reserve::default());
+        grow(&array).unwrap();
+        let whole = run(&array, ReserveOp::Look).unwrap();
+        assert!(whole.bytes >= 4 << 20 && !whole.is_short);
+
+        let spent = run(&array, ReserveOp::Spend).unwrap();
+        assert!(spent.bytes < whole.bytes && spent.is_short);
+        while run(&array, ReserveOp::Spend).is_ok() {}
+        assert_eq!(run(&array, ReserveOp::Look).unwrap(), Reserve { bytes: 0, is_short: true });
+        assert_eq!(run(&array, ReserveOp::Refill).unwrap(), whole);
+    }
+
+    #[test]
+    fn the_files_of_an_earlier_release_are_spent_or_replaced() {
+        let (_folder, array) = array();
+        let left = || FORMER_FILES.iter().filter(|file| array.join(file).exists()).count();
+        FORMER_FILES.iter().for_each(|file| array.write_new(file, b"room").unwrap());
+        assert!(!run(&array, ReserveOp::Spend).unwrap().is_short);
+        assert_eq!(left(), 2);
+        grow(&array).unwrap();
+        assert_eq!(left(), 0);
+    }
+}

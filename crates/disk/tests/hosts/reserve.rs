@@ -1,0 +1,123 @@
+//! The array's reserve is for work that frees room or saves a last copy (D6).
+
+use crate::MIB_BLOCKS;
+use crate::rig::Rig;
+use blockpool_block::{AttachmentChange, BLOCK_BYTES, FolderOp, FolderReply, Reserve, ReserveOp};
+use blockpool_disk::{Command, Request};
+use std::time::Duration;
+
+fn reserve(rig: &Rig, op: ReserveOp) -> Reserve {
+    let Ok(FolderReply::Reserve(reserve)) = rig.array.apply(FolderOp::Reserve(op)) else { panic!("no reserve") };
+    reserve
+}
+
+#[test]
+fn the_last_holder_serves_reads_on_a_full_array() {
+    let mut rig = Rig::new(2, 64 << 20, 20_000);
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    rig.array.set_capacity(Some(rig.array.used_bytes()));
+    rig.write(client, 0, 4);
+    let (reader, _) = rig.attach_as(1, disk, |attachment| AttachmentChange::AttachIncoming { attachment, from: None });
+    rig.assert_written(reader, 0, 4);
+    rig.hosts[0] = None;
+    rig.list_living_hosts();
+    let cookie = rig.submit(reader, Request::Read { offset: 0, length: BLOCK_BYTES as u32 });
+    rig.run_for(Duration::from_secs(60));
+    let in_time = rig.take_reply(cookie);
+
+    rig.array.set_capacity(None);
+    rig.assert_written(reader, 0, 4);
+    assert!(in_time.is_some(), "reads wait for room on the array");
+}
+
+#[test]
+fn cleaning_frees_space_on_an_array_that_others_have_filled_to_the_last_byte() {
+    let mut rig = Rig::new(3, 1 << 30, 20_000);
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    for _ in 0..10 {
+        rig.write(client, 0, 20 * MIB_BLOCKS);
+        rig.command(0, disk, Command::Drain).unwrap();
+    }
+    let used = rig.array.used_bytes();
+    rig.array.set_capacity(Some(used));
+    rig.write(client, 0, 1);
+    rig.run_for(Duration::from_secs(60));
+    assert!(rig.array.used_bytes() < used, "the cleaner has no room for its checkpoint");
+}
+
+#[test]
+fn hosts_end_without_etcd_on_a_full_array_and_leave_a_disk_that_needs_no_reopen() {
+    let mut rig = Rig::of(2);
+    let disk = rig.create_plain();
+    let client = rig.attach(0, disk);
+    rig.write(client, 0, 20);
+    rig.run(60);
+    rig.faults.etcd_calls_left = Some(0);
+    rig.array.set_capacity(Some(rig.array.used_bytes()));
+    (0..2).for_each(|host| rig.leave(host));
+    rig.run(30);
+    assert!(rig.outlives_power_cut_and_reopen(disk, 20));
+    assert!(rig.left.len() == 2 && rig.outlives_power_cut(disk, 20), "the disk waits for a reopen");
+}
+
+#[test]
+fn a_drain_ends_once_a_full_array_has_room_for_its_writes() {
+    let mut rig = Rig::new(3, 1 << 30, 20_000);
+    let (other, disk) = (rig.create(), rig.create());
+    let (neighbour, client) = (rig.attach(1, other), rig.attach(0, disk));
+    rig.write(neighbour, 0, 128 * MIB_BLOCKS);
+    rig.command(1, other, Command::Drain).unwrap();
+    let used = rig.array.used_bytes();
+    rig.array.set_capacity(Some(used));
+    rig.write(client, 0, 4 * MIB_BLOCKS);
+    let drain = rig.begin(0, disk, Command::Drain);
+    rig.run(30);
+    assert!(!matches!(rig.finished.get(&drain), Some(Ok(_))));
+
+    let mut drains_with = |free_mib: u64| {
+        rig.array.set_capacity(Some(used + (free_mib << 20)));
+        rig.run(30);
+        let drain = rig.begin(0, disk, Command::Drain);
+        rig.run(60);
+        matches!(rig.finished.get(&drain), Some(Ok(_)))
+    };
+    let with_twice_its_writes = drains_with(8);
+    assert!(drains_with(16));
+    assert!(with_twice_its_writes, "the drain waits although its writes would fit");
+}
+
+#[test]
+fn a_batch_spends_the_reserve_only_if_it_trims_more_stored_blocks_than_it_writes() {
+    for (trimmed_mib, is_logged) in [(0, true), (100, false)] {
+        let mut rig = Rig::of(3);
+        let disk = rig.create();
+        let client = rig.attach(0, disk);
+        rig.write(client, 0, 40 * MIB_BLOCKS);
+        rig.command(0, disk, Command::Drain).unwrap();
+        rig.array.set_capacity(Some(rig.array.used_bytes()));
+        rig.ask(client, Request::Zero { offset: trimmed_mib << 20, length: 40 << 20 });
+        rig.write(client, 50 * MIB_BLOCKS, 4 * MIB_BLOCKS);
+        rig.run(60);
+        assert_eq!(rig.unlogged_blocks(0, disk) == 0, is_logged, "a trim at {trimmed_mib} MiB");
+        assert_eq!(rig.array.used_bytes() < 10 << 20, is_logged);
+    }
+}
+
+#[test]
+fn batches_leave_the_room_of_spent_files_alone_and_refill_them_first() {
+    let mut rig = Rig::of(3);
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    // Other work has spent a file, and has yet to use most of that room.
+    rig.array.set_capacity(Some(0));
+    reserve(&rig, ReserveOp::Spend);
+    rig.write(client, 0, 1);
+    rig.run(30);
+    assert_eq!(rig.unlogged_blocks(0, disk), 1);
+
+    rig.array.set_capacity(Some(rig.array.used_bytes() + (1 << 20)));
+    rig.run(10);
+    assert!(rig.unlogged_blocks(0, disk) == 0 && !reserve(&rig, ReserveOp::Look).is_short);
+}

@@ -1,0 +1,33 @@
+# The reserve is files
+
+## The problem
+
+In 0.3.0 each owner asked `statvfs` before its batches, and left a sixteenth of the array or 256 MiB alone. Three files of 2 MiB stood behind that, one each for the cleaner, a writer process and `recover`.
+Arithmetic binds only those who do it. When another program filled the array, a stopping host couldn't rescue its log, the cleaner couldn't write its checkpoint, and a trim waited behind its own batch.
+After the array had been full, a drain waited for the whole sixteenth. Inodes and hidden quotas were not counted at all. That made six known issues.
+
+## The rule
+
+Files hold the room. Work that frees room or saves a last copy deletes one whenever the array refuses a request, and makes that request again. Other batches wait until all files are back.
+
+## The choices
+
+| Question | Options | Choice |
+|---|---|---|
+| When do batches look at the reserve? | Before each batch, which costs a small one a third more ops; only after a refusal, so that an idle host would wake and take the cleaner's room | Each host looks every 10 s while it logs, and after each refusal. That is at most 12 listings a second for 120 hosts, where 4,000 disks made up to 400 calls of `statvfs` |
+| What is tried again? | The whole job, which deletes its output when it fails, so that others refill the room before its next try | The one request. Folders are written past the page cache, so a refusal is that request's own |
+| How large is it? | 64 files of 4 MiB from the start, which each lab and each backup would carry: 7.5 GiB for 30 labs | 16 files of 256 KiB, and up to 63 of 4 MiB once less than 4 GiB is free |
+| How does a host know that a file is missing? | By the array's size. A site that was full before its reserve grew could then never log again | By a marker, which is made once a tier has been whole |
+| Are names used again? | New names make 120 hosts that refill at once write 120 reserves | Yes. A late delete only spends a file, and a late create only leaves a `.part`, which doesn't count |
+| Which trims may spend it? | Any that cover more than the batch writes. `mkfs` on an empty disk would then use it up | Those that cover more *stored* blocks |
+
+The figures in the table are computed, not measured.
+
+`statvfs` is left as a hint in three places: it sizes a round of cleaning or write-back, it says when the reserve grows, and it keeps a refill from starting that can't end.
+A home volume gives the same error when it is gone or read-only as when it is full, so its refusal spends a file only if the hint agrees.
+
+## What is left
+
+- Under a quota that `statvfs` doesn't show, the reserve stays at 4 MiB.
+- Batches now run into a full array, where they used to stop before it. Commands that make files, such as `disk create` and `disk snapshot`, then wait or fail until there is room.
+- The stand-in array has no reserve.
