@@ -110,7 +110,14 @@ fn fill(array: &Directory, is_wanted: impl Fn(&Tier, &Names, Room) -> bool) -> i
         }
         // Hosts that refill at once then share the work.
         missing.shuffle(&mut rand::rng());
-        missing.iter().try_for_each(|name| make(array, &format!("{FOLDER}/{name}"), tier.file_bytes))?;
+        let paths = Vec::from_iter(missing.iter().map(|name| format!("{FOLDER}/{name}")));
+        let made = paths.iter().try_for_each(|path| make(array, path, tier.file_bytes));
+        let lacks_room = |error: &io::Error| matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+        if is_new && made.as_ref().is_err_and(lacks_room) {
+            // There is a quota that the array doesn't show, and the disks need its room.
+            paths.iter().for_each(|path| _ = array.remove(path));
+        }
+        made?;
         if is_new {
             File::create(array.join(FOLDER).join(tier.marker()))?;
             FORMER_FILES.iter().try_for_each(|file| array.remove(file))?;
