@@ -23,11 +23,14 @@ Files hold the room. Work that frees room or saves a last copy deletes one whene
 
 The figures in the table are computed, not measured.
 
-`statvfs` is left as a hint in three places: it sizes a round of cleaning or write-back, it says when the reserve grows, and it keeps a refill from starting that can't end.
+**The first version let every batch run into the full array.** That ended the six issues, but one guest that overwrote 8 MiB then took an array of 128 MiB to its last byte before its cleaner began, and two scripts of lost paths failed.
+So a batch that seems not to fit now lets its own disk's cleaner go first. Once that has ended or failed, the batch is tried whatever the figure says.
+
+`statvfs` is a hint in three more places: it sizes a round of cleaning or write-back, it says when the reserve grows, and it keeps a refill from starting that can't end.
 A home volume gives the same error when it is gone or read-only as when it is full, so its refusal spends a file only if the hint agrees.
 
 ## What is left
 
 - Under a quota that `statvfs` doesn't show, the reserve stays at 4 MiB.
-- Batches now run into a full array, where they used to stop before it. Commands that make files, such as `disk create` and `disk snapshot`, then wait or fail until there is room.
+- Batches of live data now run into a full array, where they used to stop before it. Commands that make files, such as `disk create` and `disk snapshot`, then wait or fail until there is room.
 - The stand-in array has no reserve.

@@ -100,6 +100,13 @@ pub struct Reserve {
     pub bytes: u64,
     /// Some have been spent.
     pub is_short: bool,
+    /// The array reports less than [`Reserve::SCARCE_BYTES`] free beside it.
+    pub is_room_scarce: bool,
+}
+
+impl Reserve {
+    /// With more free room than this, neither the reserve nor the exact figure makes a difference to anybody.
+    pub const SCARCE_BYTES: u64 = 1 << 30;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -143,6 +143,7 @@ impl State {
 
     fn use_reserve(&mut self, op: ReserveOp) -> Result<Reserve, FolderError> {
         let fits = self.capacity_bytes.is_none_or(|capacity| self.used_bytes() <= capacity);
+        let is_room_scarce = self.free_bytes() < Reserve::SCARCE_BYTES;
         let ReserveFiles { all, spent, bytes_each } = &mut self.reserve;
         match op {
             ReserveOp::Spend if spent == all => return Err(FolderError::Full),
@@ -150,7 +151,7 @@ impl State {
             ReserveOp::Refill if fits => *spent = 0,
             ReserveOp::Refill | ReserveOp::Look => {}
         }
-        Ok(Reserve { bytes: (*all - *spent) * *bytes_each, is_short: *spent > 0 })
+        Ok(Reserve { bytes: (*all - *spent) * *bytes_each, is_short: *spent > 0, is_room_scarce })
     }
 
     /// On a full array, the part that fits lands.

@@ -47,7 +47,11 @@ pub(super) fn run(array: &Directory, op: ReserveOp) -> io::Result<Reserve> {
     let (names, room) = (list(array)?, room_around(array.path())?);
     let held = |tier: &Tier| tier.files().filter(|file| names.contains(file)).count() as u64 * tier.file_bytes;
     let is_short = |tier: &Tier| names.contains(&tier.marker()) && !tier.missing(&names, room).is_empty();
-    Ok(Reserve { bytes: held(&SMALL) + held(&LARGE), is_short: is_short(&SMALL) || is_short(&LARGE) })
+    Ok(Reserve {
+        bytes: held(&SMALL) + held(&LARGE),
+        is_short: is_short(&SMALL) || is_short(&LARGE),
+        is_room_scarce: room.free_bytes < Reserve::SCARCE_BYTES,
+    })
 }
 
 /// Makes the files that this array should have by now, and has never had.
@@ -173,7 +177,7 @@ mod tests {
     #[test]
     fn spent_files_are_missed_until_they_are_refilled() {
         let (_folder, array) = array();
-        assert_eq!(run(&array, ReserveOp::Refill).unwrap(), Reserve::default());
+        assert_eq!(run(&array, ReserveOp::Refill).unwrap().bytes, 0);
         grow(&array).unwrap();
         let whole = run(&array, ReserveOp::Look).unwrap();
         assert!(whole.bytes >= 4 << 20 && !whole.is_short);
@@ -181,7 +185,7 @@ mod tests {
         let spent = run(&array, ReserveOp::Spend).unwrap();
         assert!(spent.bytes < whole.bytes && spent.is_short);
         while run(&array, ReserveOp::Spend).is_ok() {}
-        assert_eq!(run(&array, ReserveOp::Look).unwrap(), Reserve { bytes: 0, is_short: true });
+        assert_eq!(run(&array, ReserveOp::Look).unwrap(), Reserve { bytes: 0, ..spent });
         assert_eq!(run(&array, ReserveOp::Refill).unwrap(), whole);
     }
 

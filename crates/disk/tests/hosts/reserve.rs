@@ -121,3 +121,20 @@ fn batches_leave_the_room_of_spent_files_alone_and_refill_them_first() {
     rig.run(10);
     assert!(rig.unlogged_blocks(0, disk) == 0 && !reserve(&rig, ReserveOp::Look).is_short);
 }
+
+#[test]
+fn a_disk_that_has_garbage_cleans_before_it_fills_the_array() {
+    let mut rig = Rig::of(3);
+    rig.array.set_capacity(Some(120 << 20));
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    for _ in 0..50 {
+        rig.write(client, 0, 8 * MIB_BLOCKS);
+        let drain = rig.begin(0, disk, Command::Drain);
+        let drained = rig.run_until(|rig| {
+            assert!(rig.array.used_bytes() < 118 << 20, "other disks find the array full");
+            rig.finished.remove(&drain)
+        });
+        drained.unwrap();
+    }
+}
