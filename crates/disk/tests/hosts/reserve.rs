@@ -138,3 +138,17 @@ fn a_disk_that_has_garbage_cleans_before_it_fills_the_array() {
         drained.unwrap();
     }
 }
+
+#[test]
+fn an_adopted_volume_gets_its_fingerprints_on_a_full_array_and_is_written_back() {
+    let mut rig = Rig::of(3);
+    let disk = rig.adopt(64 * MIB_BLOCKS);
+    let client = rig.attach(0, disk);
+    rig.write(client, 0, 8 * MIB_BLOCKS);
+    rig.run_millis(5500);
+    assert_eq!(rig.unlogged_blocks(0, disk), 0);
+    rig.array.set_capacity(Some(rig.array.used_bytes()));
+    rig.write(client, 8 * MIB_BLOCKS, MIB_BLOCKS);
+    rig.run(60);
+    assert_eq!(rig.unlogged_blocks(0, disk), 0);
+}

@@ -91,7 +91,9 @@ pub(super) async fn clean<I: Io>(output: &Output<'_, I>, view: &View, epoch: Epo
 
     let wanted = victims.len();
     keep_those_that_fit(output, &mut victims, live_in).await;
-    let is_cut_short = victims.len() < wanted;
+    // On a nearly full array, dead segments make room before any copy takes some.
+    let drops_first = settings.slack_bytes == 0 && wanted > 0 && !dead.is_empty();
+    let is_cut_short = victims.len() < wanted || drops_first;
     if is_cut_short && !dead.is_empty() {
         victims.clear();
     }
