@@ -116,7 +116,9 @@ pub(crate) async fn sweep(disk: Disk, epoch: Epoch) {
         });
         let counted = next.await;
         let base = base_that_lacks_writes(&disk.state());
-        match blockpool_store::delete_unneeded_but_rescues(&Array::of(&disk), epoch, &counted, base).await {
+        match blockpool_store::delete_unneeded_but_rescues(&Array::of(&disk).spending_reserve(), epoch, &counted, base)
+            .await
+        {
             Ok(files) => {
                 disk.io.stats().files_deleted += files as u64;
                 disk.change(|state| state.owner_of(epoch).map(|owner| owner.swept = Some(counted.checkpoint())));
