@@ -199,14 +199,21 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'blockpool_oldest_unlogged_seconds{job="blockpool", instance="a"}', values: 4 45 5 45x9}
+      - {series: 'blockpool_oldest_unlogged_seconds{job="blockpool", instance="a"}', values: 4 45 5 5 5 45x9}
+      - {series: 'blockpool_oldest_unlogged_seconds{job="blockpool", instance="b"}', values: 4 4 4 4 4 12 9 12 9 12}
+      - {series: 'blockpool_oldest_unlogged_seconds{job="blockpool", instance="c"}', values: 45x12}
+      - {series: 'blockpool_unlogged_limit_seconds{job="blockpool", instance="a"}', values: 10x12}
+      - {series: 'blockpool_unlogged_limit_seconds{job="blockpool", instance="b"}', values: 10x12}
+      - {series: 'blockpool_unlogged_limit_seconds{job="blockpool", instance="c"}', values: 65x12}
     alert_rule_test:
-      - {alertname: BlockpoolUnloggedDataOld, eval_time: 3m, exp_alerts: []}
+      - {alertname: BlockpoolUnloggedDataOld, eval_time: 4m, exp_alerts: []}
       - alertname: BlockpoolUnloggedDataOld
-        eval_time: 5m
+        eval_time: 8m
         exp_alerts:
           - exp_labels: {severity: warning, job: blockpool, instance: a}
-            exp_annotations: {summary: "A power cut now would lose over 30 s of the writes on a"}
+            exp_annotations: {summary: "a logs writes late, so a power cut would lose more than usual"}
+          - exp_labels: {severity: warning, job: blockpool, instance: b}
+            exp_annotations: {summary: "b logs writes late, so a power cut would lose more than usual"}
 
   - interval: 1m
     input_series:

@@ -112,13 +112,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps losing its links to other hosts"
 
-      # For the usual redo.interval of 5 s.
+      # The age drops with each batch that is logged, so a dip must not end the alert.
       - alert: BlockpoolUnloggedDataOld
-        expr: blockpool_oldest_unlogged_seconds > 30
-        for: 1m
+        expr: max_over_time(blockpool_oldest_unlogged_seconds[150s]) > blockpool_unlogged_limit_seconds
+        for: 3m
         labels: {severity: warning}
         annotations:
-          summary: "A power cut now would lose over 30 s of the writes on {{ $labels.instance }}"
+          summary: "{{ $labels.instance }} logs writes late, so a power cut would lose more than usual"
 
       # Hosts stop logging at up to 6%, and then make no request that could fail.
       - alert: BlockpoolArrayFull

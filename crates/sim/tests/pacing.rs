@@ -4,6 +4,8 @@ use blockpool_sim::burst::{Burst, Figures};
 use clap::Parser;
 
 const FEW_OPS_FOR_EACH_HOST: &str = "--hosts 120 --memory-mib 16 --writers 240 --seconds 80";
+/// They write a fifth of what the array can take.
+const STEADY_WRITERS: &str = "--memory-mib 2048 --write-blocks 16 --array-iops 4500 --offered-percent 20 --seconds 36";
 
 fn burst(options: &str) -> Figures {
     Burst::parse_from(format!("burst {options}").split(' ')).measure().unwrap()
@@ -66,6 +68,29 @@ fn hosts_on_long_and_noisy_paths_keep_up() {
         "--hosts 8 --writers 15 --memory-mib 512 --array-iops 1200 --offered-percent 70 --distance-ms 2 --seconds 400",
     );
     assert!(figures.oldest_unlogged_seconds < 10.0 && figures.longest_write_seconds < 0.1, "{figures:?}");
+}
+
+#[test]
+fn writes_are_logged_within_ten_seconds_on_uneven_paths() {
+    for path in ["jittery --hosts 3 --writers 4", "longer --hosts 3 --writers 2", "uneven --hosts 10 --writers 10"] {
+        let figures = burst(&format!("{STEADY_WRITERS} --path {path}"));
+        assert!(figures.worst_unlogged_seconds < 10.0 && figures.longest_write_seconds < 0.1, "{path}: {figures:?}");
+    }
+}
+
+/// A known issue. Answers that keep their order come later the more there are, so the jitter passes for a queue.
+#[test]
+#[should_panic(expected = "misses the aim")]
+fn a_lone_heavy_writer_is_logged_within_ten_seconds_on_a_jittery_path() {
+    let figures = burst(&format!("{STEADY_WRITERS} --path jittery --hosts 3 --writers 1"));
+    assert!(figures.worst_unlogged_seconds < 10.0, "the oldest write misses the aim: {figures:?}");
+}
+
+/// The writers and readers need two thirds of what is left.
+#[test]
+fn logging_keeps_up_and_leaves_room_for_reads_when_the_array_slows_down() {
+    let figures = burst(&format!("{STEADY_WRITERS} --hosts 3 --writers 4 --path jittery --later-iops 1800"));
+    assert!(figures.worst_unlogged_seconds < 10.0 && figures.read_p99_ms < 250.0, "{figures:?}");
 }
 
 #[test]

@@ -138,18 +138,13 @@ impl Snapshot {
     fn log(&self, page: &mut Page) -> Result {
         let log = &self.status.host.log;
         page.gauge("dirty_bytes", "In the logs of the disks that this host owns", log.dirty_bytes as f64)?;
-        // A peer's copy would count an owner's writes again, unless the peer has tried to take its place.
-        let logs = || {
-            self.status.host.disks.iter().filter_map(|disk| {
-                let counts = |role| role != Role::Rescued && (role != Role::Peer || disk.trouble.is_some());
-                disk.logs.iter().find(|log| counts(log.role))
-            })
-        };
+        let logs = || self.status.host.disks.iter().filter_map(DiskStatus::unlogged);
         let unlogged_bytes: u64 = logs().map(|it| it.unlogged_bytes).sum();
         let help = "Acknowledged and not yet on the array: what the loss of every host would cost";
         page.gauge("unlogged_bytes", help, unlogged_bytes as f64)?;
         let oldest = logs().map(|it| it.oldest_unlogged).max().unwrap_or_default();
         page.gauge("oldest_unlogged_seconds", "The age of the oldest such write", oldest.as_secs_f64())?;
+        page.gauge("unlogged_limit_seconds", "A write that is older is late", log.unlogged_limit.as_secs_f64())?;
         page.gauge("inherited_bytes", "Dirty data that takeovers have brought here", log.inherited_bytes as f64)?;
         page.gauge("mirrored_bytes", "Dirty data held for other hosts", log.mirrored_bytes as f64)?;
         page.gauge("pinned_bytes", "Dirty and mirrored data after deduplication", log.pinned_bytes as f64)?;

@@ -1,6 +1,7 @@
 //! Puts together what operators are told.
 
 use super::table::Table;
+use crate::interface::config::TIME_TO_LOG;
 use crate::interface::status::{DiskStatus, LogStatus, Role, Stats};
 use crate::procedures::reopen::own_mark;
 use crate::state::disk::Disk;
@@ -67,6 +68,7 @@ pub(crate) fn of_host(table: &Table, tasks: usize) -> Stats {
         inherited_bytes: memory.inherited.bytes() as u64,
         pinned_bytes: memory.store.pinned_bytes() as u64,
         drain_estimate: shared.admission.borrow().time_to_log(memory.own.bytes()),
+        unlogged_limit: shared.config.log_interval + TIME_TO_LOG,
         paced_ops_per_second: shared.pacer.borrow().ops_per_second(now),
         tasks: tasks as u64,
         ..counts

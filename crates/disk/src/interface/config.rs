@@ -5,6 +5,8 @@ use std::time::Duration;
 
 /// Half of the 10 s that a power cut may cost. The rest is for the array.
 pub const USUAL_LOG_INTERVAL: Duration = Duration::from_secs(5);
+/// A batch that takes longer to reach the array is late.
+pub(crate) const TIME_TO_LOG: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub struct Config {

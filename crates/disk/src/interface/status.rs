@@ -35,6 +35,12 @@ pub struct DiskStatus {
 }
 
 impl DiskStatus {
+    /// The log that this host answers for. A peer's copy would count an owner's writes again, unless the peer has tried
+    /// to take its place.
+    pub fn unlogged(&self) -> Option<&LogStatus> {
+        self.logs.iter().find(|log| log.role != Role::Rescued && (log.role != Role::Peer || self.trouble.is_some()))
+    }
+
     /// What the host has yet to log as its owner.
     pub fn dirty_bytes(&self) -> u64 {
         self.logs.iter().filter(|log| log.role == Role::Owner).map(|log| log.unlogged_bytes).sum()
@@ -101,6 +107,8 @@ pub struct Stats {
     pub pinned_bytes: u64,
     /// At the recent pace.
     pub drain_estimate: Duration,
+    /// A write that stays unlogged for longer is late.
+    pub unlogged_limit: Duration,
     pub paced_ops_per_second: f64,
     /// Procedures that are under way or wait.
     pub tasks: u64,

@@ -1,6 +1,7 @@
 //! When, where and how fast. A mistake here costs only time.
 
 pub(crate) mod admission;
+pub(crate) mod floor;
 pub(crate) mod forecast;
 pub(crate) mod membership;
 pub(crate) mod memory;

@@ -7,9 +7,10 @@
 //! and grows its window while the delay is below the target. The fewer ops a host gets for each of its writers, the
 //! higher its target. So all hosts end up with the same rate per writer, and the queue is short unless many are waiting.
 //!
-//! The idle latency is only an estimate. So a host whose batch is late or awaited has a fixed share of the array,
-//! whatever the latency says.
+//! The idle latency is only an estimate, and a busy network's delay passes for a queue. So a host whose batch is due has
+//! a [`Floor`]. On a full array that is off, and a host whose batch is late or awaited has a fixed share.
 
+use super::floor::Floor;
 use blockpool_block::{IdleLatency, Incarnation, Time};
 use futures::channel::oneshot;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,12 @@ use std::time::Duration;
 
 /// A longer write queues behind itself at a slow array. That would pass for other hosts' load, and hold up their reads.
 pub(crate) const LONGEST_WRITE_BYTES: u32 = 256 << 10;
+/// The array counts each started piece of this size as one op.
+pub(crate) const OP_BYTES: usize = 64 << 10;
+/// What a batch takes besides its blocks: its two headers, a read-back and a record.
+const OPS_AROUND_BATCH: usize = 4;
+/// The floor is enough to log all that the host holds in this time. The rest of the 10 s is for round trips and queues.
+const CATCH_UP: Duration = Duration::from_millis(1500);
 const GREATEST_WINDOW: f64 = 128.0;
 /// A host's target for the delay if each of its writers gets one op a second. At 100 ops it is a tenth of this.
 const QUEUE_SECONDS: f64 = 0.007;
@@ -66,6 +73,7 @@ pub(crate) enum Priority {
 
 pub(crate) struct Pacer {
     pub idle: IdleLatency,
+    pub floor: Floor,
     pub hosts: usize,
     /// How many disks are being written while the buffers fill.
     pub writers: usize,
@@ -81,6 +89,8 @@ pub(crate) struct Pacer {
     in_flight: BTreeMap<u64, (usize, Time)>,
     window: f64,
     next_send: Time,
+    /// When the gap before `next_send` began, and for how many ops it is.
+    gap_since: (Time, usize),
     mean_seconds: f64,
     /// The window has held a request back since the last answer. Only then does it grow.
     was_limited: bool,
@@ -92,6 +102,7 @@ impl Pacer {
         let (window, mean_seconds) = (0.0, 0.005);
         Pacer {
             idle,
+            floor: Floor::default(),
             hosts,
             writers,
             waiters,
@@ -102,6 +113,7 @@ impl Pacer {
             in_flight,
             window,
             next_send,
+            gap_since: Default::default(),
             mean_seconds,
             was_limited,
         }
@@ -111,8 +123,23 @@ impl Pacer {
         self.window(now) / self.mean_seconds
     }
 
+    pub fn tick(&mut self, now: Time, unlogged_bytes: usize) {
+        let is_due = self.oldest_batch(now).is_some_and(|age| age >= self.interval);
+        let ops = if is_due { unlogged_bytes / OP_BYTES + OPS_AROUND_BATCH * self.batches.len() } else { 0 };
+        self.floor.tick(ops as f64 / CATCH_UP.as_secs_f64(), self.mean_seconds);
+        // A gap that was left at a lower pace may last for seconds.
+        let (since, ops) = self.gap_since;
+        if let Ok(gap) = Duration::try_from_secs_f64(ops as f64 / self.floor.ops_per_second()) {
+            self.next_send = self.next_send.min(since + gap);
+        }
+    }
+
+    fn oldest_batch(&self, now: Time) -> Option<Duration> {
+        self.batches.first().map(|(since, _)| now.since(*since))
+    }
+
     fn is_late(&self, now: Time) -> bool {
-        self.batches.first().is_some_and(|(since, _)| now.since(*since) > self.interval.mul_f64(LATE_INTERVALS))
+        self.oldest_batch(now).is_some_and(|age| age > self.interval.mul_f64(LATE_INTERVALS))
     }
 
     fn is_urgent(&self, now: Time) -> bool {
@@ -139,6 +166,10 @@ impl Pacer {
     }
 
     fn window(&self, now: Time) -> f64 {
+        self.window_without_floor(now).max((self.floor.ops_per_second() * self.mean_seconds).min(GREATEST_WINDOW))
+    }
+
+    fn window_without_floor(&self, now: Time) -> f64 {
         let late_hosts = 1.0 + (self.sharing_hosts() - 1.0) * f64::from(self.others_late_share());
         let if_late = if self.is_late(now) { LATE_CLUSTER_WINDOW / late_hosts } else { 0.0 };
         self.window.max(self.least_window()).max(if_late.min(CLUSTER_WINDOW))
@@ -181,8 +212,8 @@ impl Pacer {
     fn leave_gap(&mut self, now: Time, ops: usize) {
         let pace = if self.is_urgent(now) { 1.0 } else { self.idle.share_of_pace(now) };
         let gap = Duration::from_secs_f64(ops as f64 * self.mean_seconds / (self.window(now) * pace));
-        self.next_send =
-            self.next_send.max(now.earlier_by(SLACK).unwrap_or_default()) + gap.min(LONGEST_GAP * ops as u32);
+        self.gap_since = (self.next_send.max(now.earlier_by(SLACK).unwrap_or_default()), ops);
+        self.next_send = self.gap_since.0 + gap.min(LONGEST_GAP * ops as u32);
     }
 
     pub fn forget_hung(&mut self, now: Time) {
@@ -214,6 +245,7 @@ impl Pacer {
         // The answers that an outage has delayed would otherwise hold the pace down long after it.
         self.mean_seconds += (seconds.min(8.0 * mean_when_sent) - self.mean_seconds) / 8.0;
         self.idle.add(now, seconds);
+        self.floor.learn(seconds);
         let Some(idle_seconds) = self.idle.seconds().filter(|_| !self.idle.is_probing(now)) else { return };
         let writers = (self.writers * FIRST_WRITERS.0).min(self.writers + FIRST_WRITERS.1) as f64;
         let writers = writers.clamp(if self.is_urgent(now) { URGENT_WRITERS } else { 1.0 }, MOST_WRITERS);
@@ -224,7 +256,8 @@ impl Pacer {
             // A low gain keeps shares steady, but a host with few answers must learn more from each.
             let gain = (GAIN_PER_SECOND / ops_per_second).clamp(GAIN_PER_ANSWER, 1.0).min(GAIN_PER_ROUND_TRIP / window);
             // Where buffers fill, the array is overloaded, and a host that kept a late batch's share would make others late.
-            let own = if self.writers > 1 { self.window.max(self.least_window()) } else { window };
+            let own =
+                if self.writers > 1 { self.window.max(self.least_window()) } else { self.window_without_floor(now) };
             self.window = (own * ((gain * ops as f64).min(1.0) * error).exp()).min(GREATEST_WINDOW);
         }
     }

@@ -101,9 +101,13 @@ fn status_and_the_metrics_say_what_a_power_cut_would_lose() {
     assert!(status(&["status"]).contains("a power cut now would lose 1.0 MiB"));
     let totals = &serde_json::from_str::<Value>(&status(&["status", "--json"])).unwrap()["totals"];
     assert_eq!(totals["unlogged_bytes"], MIB);
+    let limit = metric("blockpool_unlogged_limit_seconds");
+    wait_until("the write is late", || metric("blockpool_oldest_unlogged_seconds") > limit);
+    assert!(status(&["status"]).contains(&format!("host-0: writes have been unlogged for over {limit:.0} s")));
 
     cluster.resume(Node::Array);
     wait_until("the timer has logged it", || metric("blockpool_unlogged_bytes") == 0.0);
     assert_eq!(metric("blockpool_oldest_unlogged_seconds"), 0.0);
-    assert!(status(&["status"]).contains("a power cut now would lose nothing"));
+    let said = status(&["status"]);
+    assert!(said.contains("a power cut now would lose nothing") && !said.contains("have been unlogged"), "{said}");
 }

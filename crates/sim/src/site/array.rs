@@ -1,9 +1,9 @@
 //! How long the array takes. As in the lab's stand-in, ops start one after another at a fixed rate, and each ends the
 //! latency after it started. Bytes also cross the array's link to the network, which has a rate in each direction.
 
-use super::hardware::{OP_BLOCKS, Pipe, Thread};
+use super::hardware::{OP_BLOCKS, Pipe, Thread, log_normal};
 use crate::queue::{MILLISECOND, Nanos, SECOND};
-use blockpool_block::{ArrayOp, BLOCK_BYTES, FolderOp, Payload, Random};
+use blockpool_block::{ArrayOp, BLOCK_BYTES, FolderOp, Map, Payload, Random};
 use blockpool_store::testing::MemoryArray;
 
 #[derive(Clone, Copy, Debug)]
@@ -18,6 +18,24 @@ pub struct Limits {
     pub distance: Nanos,
     /// Half of the requests take this much longer.
     pub split: Nanos,
+    pub path: Path,
+}
+
+/// What the way from the array adds to each answer, from `Path::FROM` on. The array itself is no slower.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Path {
+    Even,
+    /// As on 60 busy machines: log-normal, with a median of 1 to 12 ms by host, and of 20 to 250 ms for a tenth
+    Uneven,
+    /// 1 to 60 ms for every host, and no answer overtakes another
+    Jittery,
+    /// 20 ms for every answer
+    Longer,
+}
+
+impl Path {
+    /// By then the hosts have seen the array at its best.
+    const FROM: Nanos = 8 * SECOND;
 }
 
 impl Limits {
@@ -30,6 +48,7 @@ impl Limits {
             jitter: 0,
             distance: 0,
             split: 0,
+            path: Path::Even,
         }
     }
 }
@@ -102,6 +121,8 @@ pub struct Array {
     receiver: Thread,
     sender: Thread,
     free_at: Nanos,
+    /// By host.
+    last_answers: Map<usize, Nanos>,
     random: Random,
 }
 
@@ -115,6 +136,7 @@ impl Array {
             receiver: machine.clone(),
             sender: machine,
             free_at: 0,
+            last_answers: Map::default(),
             random: Random::new(seed),
         }
     }
@@ -129,6 +151,26 @@ impl Array {
         let distance = self.limits.distance * (host as u64 % 4) / 3;
         let mut one_way = || (distance as f64 * (1.0 - (1.0 - self.random.fraction()).ln())) as Nanos;
         if distance == 0 { 0 } else { one_way() + one_way() }
+    }
+
+    /// What its path adds to an answer that would reach this host at this time.
+    pub fn path_delay(&mut self, host: usize, arrival: Nanos) -> Nanos {
+        let place = (host as f64 * 0.618).fract();
+        let millis = match self.limits.path {
+            _ if arrival < Path::FROM => 0.0,
+            Path::Even => 0.0,
+            Path::Uneven if host % 10 == 9 => 20.0 * 12.5f64.powf(place) * log_normal(&mut self.random, 0.5),
+            Path::Uneven => 12f64.powf(place) * log_normal(&mut self.random, 1.0),
+            Path::Jittery => 1.0 + 59.0 * self.random.fraction(),
+            Path::Longer => 20.0,
+        };
+        let mut delayed = arrival + (millis * MILLISECOND as f64) as Nanos;
+        if self.limits.path == Path::Jittery {
+            let last = self.last_answers.entry(host).or_default();
+            delayed = delayed.max(*last);
+            *last = delayed;
+        }
+        delayed - arrival
     }
 
     /// When the reply leaves.

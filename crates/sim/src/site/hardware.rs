@@ -245,7 +245,7 @@ impl Network {
 }
 
 /// With a median of 1.
-fn log_normal(random: &mut Random, sigma: f64) -> f64 {
+pub fn log_normal(random: &mut Random, sigma: f64) -> f64 {
     let normal = (-2.0 * (1.0 - random.fraction()).ln()).sqrt() * (std::f64::consts::TAU * random.fraction()).cos();
     (sigma * normal).exp()
 }

@@ -631,6 +631,7 @@ impl<A> Site<A> {
             0 => leaves + self.network.one_way(),
             bytes => self.network.send(stream, leaves, bytes) + Cost::RECEIVE.of(bytes),
         };
+        let arrival = arrival + self.array.path_delay(machine_of(from), arrival);
         let (bytes, time) = (work.read_bytes, arrival - leaves + self.array.detour(machine_of(from)));
         let then = Event::Input { to: from, input, cost: Cost::EVENT.of(bytes) };
         self.transfer(leaves, Transfer { from: None, to: Some(from), bytes, time, then });
