@@ -172,13 +172,14 @@ fn with_etcd_and_all_hosts_gone_a_disk_comes_back_with_all_that_was_logged() {
     let said = cluster.ok("recover --abandon-hosts");
     assert!(said.contains("no answer from host-0, host-1, host-2") && said.contains("or gone: vm."), "{said}");
     cluster.wait_for_all_hosts().unwrap();
-    let mut early = cluster.connect(0, "vm");
-    early.send(&nbd::request(nbd::READ, 4096, 4096)).unwrap();
+    // A reader waits in its handshake, and is then refused.
+    let mut early = nbd::Client::negotiating(&cluster.socket(0));
+    let early = std::thread::spawn(move || early.go(b"vm").unwrap());
     assert!(cluster.fails("disk attach vm --host host-0").contains("reopen"));
     assert_eq!(cluster.disk("vm")["state"], "waiting");
     cluster.ok("disk delete unwanted");
 
-    drop(early);
+    assert_ne!(early.join().unwrap(), nbd::REPLY_ACK);
     cluster.ok(REOPEN);
     cluster.write(0, "vm", 8192, &[9; 4096]);
     content[8192..12288].fill(9);
