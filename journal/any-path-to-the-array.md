@@ -66,8 +66,13 @@ Six hosts with 24 writing guests, for two minutes of virtual time:
 
 So only an array that fails everything gets each request twice. In 1,000 simulated trials, 124,696 changes went through a helper, 25,835 landed by a second path, and 102 helpers died amid an errand.
 
+Of 3,000 further seeds one failed, 95100311. Its reopen had kept a holder's log, which the checker of that commit took for giving it up.
+
+Beside 30 failing volumes, a sound one's write-back of 1,000 blocks came to need over the 120 s that its test allows. Their tries filled the pacer's queue.
+A failed write-back now also rests as long as its try took, and the sound one needs 50 to 70 s.
+
 ## What is left
 
 - A drain of a plain disk with a guest, and a flush with write-through, wait for the owner's own path (S13).
 - Creating, deleting and reopening a disk still use that host's own path for some steps.
-- With more than five hosts in a row that hang too, the first batch is logged after more than 10 s.
+- Helpers are tried half a second apart. So if more than about five in a row hang too, the first batch is logged after more than 10 s.
