@@ -66,6 +66,8 @@ It also wants answers in each of those ticks, so that a lone starved host finds 
 **Halving (9)** passed the three rows, and I nearly kept it. But it failed on three hosts with a jittery path: 10.6 s at a fifth of the array's capacity, and 13.1 s when that fell from 4,500 to 1,800 ops a second.
 As built, those give 8.6 and 9.6 s. The margin hardly matters there.
 
+One known issue went with it: among 120 overloaded hosts, Jain's index of the writers is now above 0.95 for all four seeds of its test.
+
 ## What could not be deleted
 
 The floor is off on a full array, so it doesn't replace the late hosts' fixed share. Without that share, and with no floor, the oldest write of `burst-wide` was 27.6 s old, and not 20.7.

@@ -38,13 +38,13 @@ fn hosts_that_each_get_few_ops_share_the_array_while_backlogs_fill() {
     assert!(figures.fairness > 0.9 && figures.fairness_among_like_hosts > 0.95, "{figures:?}");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "misses the aim")]
 fn writers_on_hosts_that_each_get_few_ops_write_equally_much_while_backlogs_fill() {
-    for seed in 0..4 {
-        let figures = burst(&format!("{FEW_OPS_FOR_EACH_HOST} --seed {seed}"));
-        assert!(figures.fairness > 0.95, "fairness misses the aim: {figures:?}");
+    let runs =
+        [0, 1, 2, 3].map(|seed| std::thread::spawn(move || burst(&format!("{FEW_OPS_FOR_EACH_HOST} --seed {seed}"))));
+    for run in runs {
+        let figures = run.join().unwrap();
+        assert!(figures.fairness > 0.95, "{figures:?}");
     }
 }
 
