@@ -77,7 +77,9 @@ fn what_a_guest_has_flushed_outlives_every_host() {
         for name in ["flushed", "fua"] {
             cluster.wait_for_state(name, "waiting");
             let said = cluster.ok(&format!("disk reopen {name} --accept-data-loss"));
-            assert_eq!(said, format!("{name}: it returns to its last logged moment, as after a power cut\n"));
+            let [outcome, witnesses] = Vec::from_iter(said.lines())[..] else { panic!("{said}") };
+            assert_eq!(outcome, format!("{name}: it returns to its last logged moment, as after a power cut"));
+            assert!(witnesses.contains("are checked against") && witnesses.ends_with("nobody can tell"), "{said}");
             assert_same(name, &cluster.connect(1, name).read(0, MIB), &content);
         }
     }
