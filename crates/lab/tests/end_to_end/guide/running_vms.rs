@@ -117,6 +117,8 @@ pub fn a_disk_follows_its_vm_through_starts_and_migrations(guide: &Procedure) {
 
     fs::write(site.home(ANY).join("new.raw"), desktop_image()).unwrap();
     site.run(command("disk run").with("FILE", "new.raw"));
+    site.sh(ANY, &format!("nbdcopy \"$({})\" - | cmp - new.raw", command("disk uri DISK").script().trim()));
+    site.run(command("--readers"));
     site.sh(ANY, "blockpool disk release vm");
     site.assert_file_holds("array/vm", &desktop_image());
 }
