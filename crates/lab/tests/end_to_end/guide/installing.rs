@@ -2,7 +2,7 @@
 
 use super::guest::{assert_nothing_lost, start_guests};
 use super::page::Procedure;
-use super::site::{ADMIN, ANY, FenceAgent, Site};
+use super::site::{ADMIN, ANY, FenceAgent, HOSTS, Site};
 
 pub fn a_local_cluster_is_tried_by_hand(guide: &Procedure) {
     let site = Site::empty();
@@ -38,7 +38,9 @@ pub fn prometheus_accepts_its_configuration(guide: &Procedure) {
     std::fs::write(site.home(ANY).join("prometheus.yml"), &configuration).unwrap();
     site.sh(ANY, "promtool check config prometheus.yml; test -s /usr/share/blockpool/dashboard.json");
     let targets = configuration.split("targets: [").nth(1).unwrap().trim().trim_end_matches(']');
-    for target in targets.split(", ") {
+    for (host, target) in HOSTS.into_iter().zip(targets.split(", ")) {
+        let setting = format!("s/^metrics_listen = .*/metrics_listen = \"{target}\"/");
+        site.sh(host, &format!("sed -i '{setting}' /etc/blockpool/blockpool.toml; systemctl restart blockpool"));
         site.sh(ANY, &format!("python3 -c 'import urllib.request as r; r.urlopen(\"http://{target}/metrics\")'"));
     }
 }
