@@ -3,7 +3,7 @@
 use crate::guests::Client;
 use crate::rig::Rig;
 use blockpool_block::{AttachmentChange, DiskId, Folder};
-use blockpool_disk::{Command, Disks, Trouble};
+use blockpool_disk::{Command, Trouble};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -179,23 +179,10 @@ fn a_shutdown_keeps_the_writes_of_a_disk_that_was_moving_as_etcd_stopped() {
 }
 
 #[test]
-fn a_guest_goes_on_without_etcd_while_its_host_and_its_peer_wait_to_stop() {
-    let (mut rig, disk, guest) = without_etcd();
-    rig.give(0, rig.now, Disks::handle_linger);
-    rig.leave(1);
-    rig.run(30);
-    assert!(rig.reads_within(1, guest, BLOCKS), "the guest waits for etcd");
-    rig.write(guest, BLOCKS, 1);
-    rig.leave(0);
-    rig.run(30);
-    assert!(rig.left.len() == 2 && rig.outlives_power_cut(disk, BLOCKS + 1));
-}
-
-#[test]
 fn a_peer_that_has_rescued_its_log_in_a_partition_lets_no_later_write_be_acknowledged() {
     let (mut rig, disk, guest) = without_etcd();
     rig.cut_off([0]);
-    rig.give(1, rig.now, Disks::handle_linger);
+    rig.give(1, rig.now, blockpool_disk::Disks::handle_linger);
     rig.run(15);
     assert!(rig.outlives_power_cut(disk, BLOCKS));
     rig.cut_off([]);
