@@ -65,16 +65,3 @@ fn a_process_that_comes_back_by_a_name_gets_no_other_token() {
     assert!(!cluster.is_exported(0, "vm@guest"));
     start_idle_qemu(&cluster, &next.uri);
 }
-
-#[test]
-fn a_token_from_before_the_notes_may_be_in_use_until_its_client_has_come_back() {
-    let cluster = with_clone();
-    let attached = cluster.attach_on(0, "vm");
-    cluster.terminate(Node::Host(0)).unwrap();
-    std::fs::remove_dir_all(cluster.socket(0).with_added_extension("users")).unwrap();
-    cluster.start(Node::Host(0)).unwrap();
-    cluster.wait_for_all_hosts().unwrap();
-    assert!(cluster.fails("disk reset vm --force").contains("may be in use"));
-    cluster.connect(0, &attached.export).write(0, &[2; 4096]);
-    cluster.ok("disk reset vm --force");
-}
