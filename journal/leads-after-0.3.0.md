@@ -11,7 +11,7 @@ The models that made and tested the fixes read these gaps in the code. None has 
 | Revocation | NBD clients don't check a server against the revocations. Nor do commands check a site's own etcd, which gives them the list |
 | Readers | A VM with a plain name, which 0.3.0 has started or which got it by hand, may reconnect to other content if it migrates or is saved while its daemon is down. [Pinned names](pinned-names.md) end that for all others |
 | Upgrades | A clone without a digest that the preview has upgraded is not served. A slow copy of 0.2.0's array in which blocks were only overwritten passes |
-| Saved VMs | A used save may come back if a restored VM gets a disk by `virsh` itself, writes only to that, and its host dies before the watcher has seen it. A save made without etcd stops protecting what it reads if its host reboots first |
+| Saved VMs | A save made without etcd stops protecting what it reads if its host reboots first |
 | Mounts | A replica that keeps being refreshed could gain a silent newcomer's visit, and so count as confirmed |
 
 ## Looked into, and left

@@ -35,6 +35,11 @@ It passed the three scripts. These came from reading it against the other caller
 - The revert also undid a rollout that the boot had followed. The image now waits for the next reset again.
 - It put a restored desktop's reset off until the next boot, and used a save up after a crash of QEMU.
 
+## Why a restore still flushes
+
+0.3.0 flushed an open disk to count its logged bytes, and the two rules seemed to make that needless. Without it, a restore judged each disk by a head that didn't show the writes on a silent host.
+It then detached all of that VM's disks, and only afterwards was refused (`refused-restore-takes-cut-off-vms-disks`). The flush has another host take over first, which leaves the token in place. It also leaves nothing to inherit.
+
 ## The state machine
 
 `commands/starts/machine.rs` has `step(state, event)`, which gives the next action for one disk. Its state is only what the disk records, so nothing has to be remembered across a crash.
@@ -53,5 +58,6 @@ Its plug-in doesn't have this mistake. A start never resets a volume, and resumi
 
 ## Limits
 
-- A restored VM that gets a disk by `virsh` itself, and writes only to that before its host dies, can have its save back if the watcher had not yet seen the disk. `libvirt plug` has no such gap.
+- A restored VM that gets a disk by `virsh` itself, and writes only to that before its host dies, can have its save back if the watcher had not yet told the head, as while etcd is down (`used-save-comes-back-beneath-unnoted-overlay`, also in 0.3.0). `libvirt plug` has no such gap.
+- If the flush before a restore takes over 10 s, the restore goes on with inherited writes. Should only a rescue file be left of that epoch, the save counts as used.
 - If a restored VM has written nothing, and libvirt dies at the end of its next save, both files fit the disks. So the stamp names the last writer that the VM was restored on, and the new file can be confirmed. A save from before the VM's first stamp can't be confirmed.

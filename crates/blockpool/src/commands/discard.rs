@@ -254,7 +254,7 @@ pub(super) struct FirstLook(OnceLock<Option<Token>>);
 impl FirstLook {
     /// A command that was held up must not discard the work of a VM that has come and gone meanwhile.
     fn ensure_no_writer_since(&self, disk: &DiskRecord, head: &Head) -> Result<()> {
-        let now = head.attachments.last_writer;
+        let now = head.reserved().or(head.attachments.last_writer);
         let is_unused = *self.0.get_or_init(|| now) == now || now.is_none();
         ensure!(is_unused, "disk {} has been in use since this command began, so it is left as it is", disk.name);
         Ok(())

@@ -61,7 +61,7 @@ impl Operator {
     /// Says whether there was one. If not, it still finishes what an interrupted run has left.
     pub async fn delete_snapshot(&self, disk: &str, name: &str, force: Force) -> Result<bool> {
         let disk = self.disk(disk).await?;
-        match self.look_up(&disk).await?.1.snapshot(name) {
+        match self.look_up(&disk).await?.1.snapshot(name).filter(|it| !it.is_kept()) {
             Some(snapshot) => {
                 let guard = &Guard::new(self, force).await?;
                 let may = may_discard(Loss::Snapshot { guard, disk: &disk, snapshot }).await?;

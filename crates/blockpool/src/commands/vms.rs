@@ -10,11 +10,13 @@ use blockpool_disk::{Command, CommandError, Head, MarkChange, Tenure, VmMarks};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// A handover takes about 0.3 s. One that is later is waited for by repeating the call.
 const HANDOVER_WITHIN: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(50);
+/// A takeover from a silent owner takes a few seconds. A full array must not keep a VM from being restored.
+const FLUSH_WITHIN: Duration = Duration::from_secs(10);
 
 /// How a VM leaves a disk that is not to be reset now. By default no saved memory can be resumed afterwards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +78,14 @@ impl Operator {
             Ok((change, if is_last { MarkChange { saved, ..parting.marks } } else { MarkChange::NONE }))
         })
         .await
+    }
+
+    /// Gives a head that shows the writes of an earlier restore whose host has fallen silent, with its token left as it is.
+    /// The next restore then inherits no writes either, which a rescue file couldn't tell from its own (A2).
+    pub(crate) async fn flush_before_restore(&self, disk: &str) -> Result<Head> {
+        let record = self.disk(disk).await?;
+        _ = timeout(FLUSH_WITHIN, self.order(&record, Command::Flush)).await;
+        self.head(&record).await
     }
 
     /// The guest of a restore is about to run. Its save is used up at once only if its disks wouldn't show a write.
@@ -147,7 +157,8 @@ impl Operator {
 
     /// For a save that couldn't reach etcd. It does nothing if another has had the disk since.
     pub(crate) async fn note_late_versions(&self, disk: &str, token: Token, versions: &Versions) -> Result<()> {
-        if self.attachments_of(disk).await?.last_writer == Some(token) {
+        let head = self.head_of(disk).await?;
+        if head.reserved().or(head.attachments.last_writer) == Some(token) {
             // A full etcd must not hold up the detach.
             _ = self.etcd.note_versions_at_save(self.disk(disk).await?.id, versions).await;
         }

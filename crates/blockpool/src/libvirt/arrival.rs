@@ -61,7 +61,16 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
         let mode = match announcement {
             None => admission::for_boot(domain, wanted, &head)?,
             Some(Announcement { way: Way::Restore, from }) => {
-                in_time(disk, admission::for_restore(site, &operator, domain, disk, &head, from, managed_save)).await?
+                let admit = async |head: &Head| {
+                    in_time(disk, admission::for_restore(site, &operator, domain, disk, head, from, managed_save)).await
+                };
+                let mode = admit(&head).await?;
+                operator.ensure_can_start(disk).await?;
+                if head.owner().is_none() {
+                    return Ok(Verdict { mode, head });
+                }
+                let head = operator.flush_before_restore(disk).await?;
+                return Ok(Verdict { mode: admit(&head).await?, head });
             }
             Some(Announcement { way: Way::Migration, from }) => {
                 let mode = admission::for_migration(site, &operator, vm, wanted, &head, from).await?;

@@ -78,7 +78,7 @@ pub async fn restore_disk(operator: &Operator, restore: &Restore) -> Result<()> 
              auto-reset {name} off`"
         ));
     }
-    if !disk.description.snapshots.is_empty() {
+    if disk.description.snapshots.iter().any(|it| !it.is_kept()) {
         notice("its snapshots are not restored; --snapshot makes a disk of one");
     }
     Ok(())

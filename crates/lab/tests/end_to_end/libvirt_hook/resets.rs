@@ -372,6 +372,7 @@ fn a_boot_that_fails_after_its_reset_keeps_the_save_and_the_rollout() {
     assert_eq!(bytes_of_disks(&cluster)[0], 101);
     cluster.detach_all(DISKS[0]);
     assert!(!cluster.ok(&format!("disk snapshots {}", DISKS[0])).contains("kept"));
+    cluster.ok(&format!("disk delete-snapshot {} kept:", DISKS[0]));
     for command in ["disk delete", "disk reset"] {
         assert!(cluster.fails(&format!("{command} {}", DISKS[0])).contains("a saved VM may need"));
     }
@@ -678,6 +679,26 @@ fn a_disk_that_a_saved_vm_reads_is_kept_although_etcd_was_down_at_the_save() {
     libvirt.devices = libvirt.devices.replace("@vm", "").replace("</disk>", "<readonly/></disk>");
     libvirt.add_disk(DISKS[0], &[]);
     let saved = libvirt.start();
+    cluster.kill(Node::Etcd(0)).unwrap();
+    libvirt.release("saved");
+    cluster.restart(Node::Etcd(0)).unwrap();
+    wait_for_steps(&libvirt);
+    assert!(cluster.fails(&format!("disk reset {}", DISKS[1])).contains("a saved VM reads"));
+    libvirt.launch(Some("restore"), &saved).unwrap();
+}
+
+#[test]
+fn a_disk_that_a_vm_reads_since_its_restore_is_kept_although_etcd_was_down_at_the_save() {
+    let cluster = cluster_of_clones();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.start();
+    libvirt.launch(Some("restore"), &libvirt.save()).unwrap();
+    libvirt.metadata();
+    libvirt.devices += &libvirt.blockpool(&["xml", DISKS[1], "--read-only", "--target", "vdb"]).succeeds();
+    libvirt.put("devices", &libvirt.devices);
+    libvirt.put("run/libvirt/qemu/vm.xml", "");
+    wait_until("the stamp has the new disk", || libvirt.metadata_now().contains("<shared"));
+    let saved = libvirt.metadata_now();
     cluster.kill(Node::Etcd(0)).unwrap();
     libvirt.release("saved");
     cluster.restart(Node::Etcd(0)).unwrap();

@@ -478,6 +478,40 @@ fn a_restore_whose_host_dies_after_started_can_be_repeated_unless_a_disk_was_wri
 }
 
 #[test]
+fn a_refused_restore_leaves_all_disks_to_a_restored_vm_whose_host_is_silent() {
+    let cluster = cluster();
+    let [first, second] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    first.start();
+    let saved = first.save();
+    first.launch(Some("restore"), &saved).unwrap();
+    let mut qemu = DISKS.map(|disk| first.connect(disk));
+    qemu[1].write(0, &[1; 512]);
+    cluster.pause(Node::Host(0));
+    assert_refused(second.launch(Some("restore"), &saved), &format!("disk {} {CHANGED}", DISKS[1]));
+    cluster.resume(Node::Host(0));
+    DISKS.iter().for_each(|disk| assert_eq!(attachments(&cluster, disk), ["current on host-0"]));
+    drop(qemu);
+    first.assert_writes(2);
+}
+
+#[test]
+fn a_restore_without_a_write_can_be_repeated_although_only_a_rescue_file_is_left() {
+    let cluster = cluster_of_clones();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[1..]);
+    let saved = libvirt.start();
+    libvirt.assert_writes(1);
+    libvirt.release_with(&libvirt.xml(&saved), "saved");
+    libvirt.launch(Some("restore"), &saved).unwrap();
+    cluster.kill(Node::Etcd(0)).unwrap();
+    let hosts = [0, 1, 2].map(Node::Host);
+    hosts.iter().for_each(|host| cluster.signal(*host, libc::SIGTERM));
+    wait_until("the hosts have ended", || !hosts.iter().any(|host| cluster.is_running(*host)));
+    std::iter::once(Node::Etcd(0)).chain(hosts).for_each(|node| cluster.restart(node).unwrap());
+    libvirt.launch(Some("restore"), &saved).unwrap();
+    assert_eq!(bytes_of_disks(&cluster)[1], 1);
+}
+
+#[test]
 fn a_disk_that_a_vm_has_got_while_etcd_is_down_is_saved_with_it() {
     let cluster = cluster();
     let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
