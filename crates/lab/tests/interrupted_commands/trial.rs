@@ -426,7 +426,10 @@ impl<'a> Bench<'a> {
         };
         let disks = names(|kind| matches!(kind, Kind::Disk { .. }));
         if !disks.is_empty() {
-            self.site.run(&format!("disk delete {}", disks.join(" ")))?;
+            let leaves_snapshots =
+                ["disk snapshot ", "disk revert "].iter().any(|it| self.case.command.starts_with(it));
+            let force = if leaves_snapshots { " --force" } else { "" };
+            self.site.run(&format!("disk delete {}{force}", disks.join(" ")))?;
         }
         for image in names(|kind| matches!(kind, Kind::Image { .. })) {
             // Only etcd knew that a folder without a manifest was a command's, so only the operator may remove it (R26).
