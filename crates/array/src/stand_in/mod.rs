@@ -104,6 +104,11 @@ impl StandIn {
         Ok(size_bytes)
     }
 
+    /// Its holes are always true.
+    pub async fn judge_holes(&self, _: &Volume) -> Result<(), Error> {
+        Ok(())
+    }
+
     pub async fn start_of_data(&self, volume: &Volume, offset: u64) -> Result<Option<u64>, Error> {
         Ok(self.next_data(volume, offset).await?.map(|data| data.start))
     }

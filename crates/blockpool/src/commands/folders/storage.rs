@@ -3,7 +3,7 @@
 use super::BLOCK;
 use crate::commands::bars::count_read;
 use anyhow::{Context, Result, anyhow, ensure};
-use blockpool_array::{Array, Error, LocalFolders, identity_link};
+use blockpool_array::{Array, Error, Holes, LocalFolders, identity_link};
 use blockpool_block::{
     ArrayError, Block, DiskId, FolderError, FolderOp, FolderReply, FolderResult, Map, Volume, VolumeId,
 };
@@ -16,7 +16,7 @@ use std::io::{self, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 /// Reading so much costs no more than asking whether it is a hole.
 const OP_BYTES: u64 = 64 << 10;
@@ -39,6 +39,8 @@ struct Placed {
     file: File,
     path: PathBuf,
     changed: (i64, u32),
+    /// They are believed until they have been judged.
+    holes: OnceLock<Holes>,
 }
 
 /// From the server, since NFS may answer from its cache for a minute.
@@ -70,7 +72,7 @@ impl Backup {
         };
         let (size_bytes, changed, file) =
             open().map_err(|error| Error::Failed(format!("can't read {}: {error}", path.display())))?;
-        self.volumes().insert(volume.id, Arc::new(Placed { file, path: path.into(), changed }));
+        self.volumes().insert(volume.id, Arc::new(Placed { file, path: path.into(), changed, holes: OnceLock::new() }));
         Ok(size_bytes)
     }
 
@@ -84,7 +86,7 @@ impl Backup {
     }
 
     pub fn ensure_unchanged(&self) -> Result<()> {
-        for Placed { file, path, changed } in self.volumes().values().map(Arc::as_ref) {
+        for Placed { file, path, changed, .. } in self.volumes().values().map(Arc::as_ref) {
             let is_unchanged = time_of_change(file)? == *changed;
             ensure!(is_unchanged, "{} has changed while it was read, so it is no snapshot", path.display());
         }
@@ -155,9 +157,23 @@ impl Storage {
         Ok(match self {
             Storage::Array(array) => array.start_of_data(volume, offset).await?,
             Storage::Backup(backup) => {
-                blockpool_array::next_data(&backup.placed(volume)?.file, offset..volume.size_bytes).map(|it| it.start)
+                let placed = backup.placed(volume)?;
+                let holes = placed.holes.get().unwrap_or(&Holes::Believed);
+                holes.next_data(&placed.file, offset..volume.size_bytes).map(|it| it.start)
             }
         })
+    }
+
+    /// No fingerprint would show a false hole in what a disk has adopted (R33).
+    async fn judge_holes(&self, volume: &Volume) -> Result<(), Error> {
+        match self {
+            Storage::Array(array) => array.judge_holes(volume).await,
+            Storage::Backup(backup) => {
+                let placed = backup.placed(volume)?;
+                placed.holes.get_or_init(|| Holes::of(&placed.file).unwrap_or(Holes::Doubted));
+                Ok(())
+            }
+        }
     }
 }
 
@@ -180,7 +196,10 @@ impl Io for Storage {
             (HomeOp::Read(range), _) if (range.end - range.start) * BLOCK <= OP_BYTES => {
                 return Ok(self.read_blocks(volume, range).await?);
             }
-            (HomeOp::Read(range), _) => return Ok(self.blocks(volume, range).await?),
+            (HomeOp::Read(range), _) => {
+                self.judge_holes(volume).await?;
+                return Ok(self.blocks(volume, range).await?);
+            }
             (_, Storage::Backup(_)) => unreachable!("a backup is only read"),
             (HomeOp::Write(start, blocks), Storage::Array(array)) => {
                 let bytes = blocks.iter().map(|block| &block[..]).collect::<Vec<_>>().concat();
