@@ -15,7 +15,8 @@ The price is that Ubuntu's cloud images, which are qcow2 files named `.img`, nee
 
 ## Whether it is whole
 
-Containers and compressed streams show a cut, and a raw pipe can't, so it needs `--size` or `--sha256`. A parallel compressor's output that ends between two streams also looks whole. So does a file whose writer on another machine has paused. Only a checksum or a size shows those.
+A container shows a cut, and a raw pipe can't, so it needs `--size` or `--sha256`. A compressed one was let through at first. But in `dd | gzip` the compressor ends its stream in order when `dd` fails, and a parallel compressor dies between two streams.
+A file that was made in that way looks whole too, and so does one whose writer on another machine has paused. Only a checksum or a size shows those.
 
 ## Holes
 
@@ -26,7 +27,8 @@ Containers and compressed streams show a cut, and a raw pipe can't, so it needs 
 | **Flush, and compare the reported data with the allocated size** | If more is allocated than the data explains, all of the file is read. A preallocated file, or parity on RAID-Z, costs only that time |
 
 This is no proof. A file system that compresses could hide a false hole in the difference, and so could any within the allowance of 16 KiB and 1/256.
-The doubt lasts for the command. Hosts that later fingerprint a plain disk's volume rely on the flush, and so does qemu-img for the temporary copy that it converts.
+The doubt is not stored. An export once believed the holes that the adoption had doubted, and gave zeros, so each command that reads a plain disk's volume now judges it again. Hosts read all that they fingerprint.
+qemu-img relies on the flush for the temporary copy that it converts.
 
 ## A writer through a mapping
 

@@ -32,8 +32,8 @@ A rollout that skips a disk fails, as it always has for an attached one. A scrip
 ## Auto-reset after a restore
 
 Both defaults lose something. Dropping the switch lets later users inherit data. Keeping it discards a copy that was restored in order to be kept, which was [a bug before](../crates/lab/tests/regressions/operating/restored-copy-is-auto-reset).
-The backup's head records the switch, but not the purpose. So a disk that comes back as itself keeps the switch, and is marked as used, so that no guest boots from the last user's data. The backup still has that data.
-With `--as` or `--snapshot` the command demands a choice.
+The backup's head records the switch, but not the purpose. So the command demands a choice. With `on` the disk is marked as used, so that no guest boots from the last user's data.
+At first a disk that came back under its own name kept the switch. But whoever restores a desktop's content expects to find it after the boot, and may have deleted the backup by then.
 
 ## Left as it was
 

@@ -236,7 +236,8 @@ pub enum ImageCommand {
         /// that is compressed
         #[arg(long, conflicts_with = "as_is")]
         format: Option<crate::commands::Packing>,
-        /// Refuse unless the disk has exactly this size, such as 40G. A raw disk from a pipe needs this or --sha256
+        /// Refuse unless the disk has exactly this size, such as 40G. A raw disk from a pipe, compressed or not, needs
+        /// this or --sha256
         #[arg(long, value_parser = crate::commands::parse_size)]
         size: Option<u64>,
         /// Refuse unless the file, before any unpacking, has this checksum
@@ -550,8 +551,8 @@ pub enum DiskCommand {
         /// Take the content from this one of the disk's own snapshots
         #[arg(long, value_name = "NAME")]
         snapshot: Option<String>,
-        /// Whether the new disk has auto-reset, which discards the restored content at its VM's next boot. If the disk had
-        /// it, --as and --snapshot need this choice
+        /// Whether the new disk has auto-reset, which discards the restored content at its VM's next boot. A disk that had
+        /// it needs this choice
         #[arg(long, value_name = "SWITCH")]
         auto_reset: Option<Switch>,
         #[command(flatten)]

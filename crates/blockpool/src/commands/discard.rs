@@ -56,8 +56,14 @@ pub(super) enum Loss<'a> {
     DiskWithoutEtcd { array: &'a Array, disk: &'a DiskRecord, head: &'a Head, is_read: bool, force: Force },
     /// `disk reset` or `disk revert` names the disk.
     Content { guard: &'a Guard<'a>, disk: &'a DiskRecord, head: &'a Head, first: &'a FirstLook },
-    /// A rollout names only the disk's image.
-    ContentOfClone { guard: &'a Guard<'a>, disk: &'a DiskRecord, head: &'a Head, first: &'a FirstLook },
+    /// A rollout names only the disk's image, and perhaps the next.
+    ContentOfClone {
+        guard: &'a Guard<'a>,
+        disk: &'a DiskRecord,
+        head: &'a Head,
+        first: &'a FirstLook,
+        to: Option<&'a str>,
+    },
     /// The VM's manager has found a reset due.
     ContentByAutoReset { disk: &'a DiskRecord, head: &'a Head },
     /// A release or a template has copied all that the disk holds under this head.
@@ -92,9 +98,9 @@ pub(super) async fn may_discard(loss: Loss<'_>) -> Result<MayDiscard> {
             guard.ensure_content_is_free(disk, head, first).await?;
             (disk.identity(), Some(head))
         }
-        Loss::ContentOfClone { guard, disk, head, first } => {
+        Loss::ContentOfClone { guard, disk, head, first, to } => {
             guard.ensure_content_is_free(disk, head, first).await?;
-            guard.ensure_rollout_loses_nothing(disk, head).await?;
+            guard.ensure_rollout_loses_nothing(disk, head, to).await?;
             (disk.identity(), Some(head))
         }
         Loss::ContentByAutoReset { disk, head } => {
@@ -214,7 +220,7 @@ impl<'a> Guard<'a> {
         first.ensure_no_writer_since(disk, head)
     }
 
-    async fn ensure_rollout_loses_nothing(&self, disk: &DiskRecord, head: &Head) -> Result<()> {
+    async fn ensure_rollout_loses_nothing(&self, disk: &DiskRecord, head: &Head, to: Option<&str>) -> Result<()> {
         let name = &disk.name;
         if head.switches.auto_reset {
             // Only its next boot shows whether its VM has got an overlay that nobody could note.
@@ -223,8 +229,9 @@ impl<'a> Guard<'a> {
             let unknown = || format!("can't tell whether disk {name} has been written");
             ensure!(
                 !self.is_written(disk, head).await.with_context(unknown)?,
-                "disk {name} has been written and has no auto-reset, so it keeps its data; to discard that, name it: \
-                 `blockpool disk reset {name}`, with any --to"
+                "disk {name} has been written and has no auto-reset, so it keeps its data; to discard that, run \
+                 `blockpool disk reset {name}{}`",
+                to.map(|image| format!(" --to {image}")).unwrap_or_default()
             );
         }
         Ok(())

@@ -69,20 +69,22 @@ impl Operator {
             Content::RawOnly => Packing::of(path, declared.format).with_context(cant_import)?,
         };
         let is_raw = packing == Packing::default();
+        // A compressor whose input fails ends its stream in order, and a parallel one may die between two streams.
+        let shows_a_cut = packing.container.is_some() || declared.size_bytes.is_some() || declared.sha256.is_some();
         ensure!(
-            !is_raw || known_bytes.is_some() || declared.size_bytes.is_some() || declared.sha256.is_some(),
+            known_bytes.is_some() || shows_a_cut,
             "nothing would show that a raw disk from {shown} was cut short; add --size with the disk's size, or --sha256; \
-             if it is no raw disk, add --format instead, as in --format qcow2 or --format raw.xz"
+             if it is no raw disk, add --format instead, as in --format qcow2 or --format qcow2.xz"
         );
         let is_spooled = !is_raw || known_bytes.is_none();
         let check = async |raw: &File, raw_bytes: u64| {
+            if content == Content::RawOnly && packing.container.is_none() && source.is_none() {
+                ensure_looks_unpacked(raw, packing).with_context(cant_import)?;
+            }
             if let Some(expected) = declared.size_bytes {
                 let differs =
                     format!("{shown} gives a disk of {raw_bytes} bytes, and not of {expected} as --size says");
                 ensure!(raw_bytes == expected, differs);
-            }
-            if content == Content::RawOnly && packing.container.is_none() && source.is_none() {
-                ensure_looks_unpacked(raw, packing).with_context(cant_import)?;
             }
             if is_raw {
                 return self.check_raw(raw, &shown, raw_bytes, content).await;

@@ -50,7 +50,7 @@ impl Operator {
             let first = &FirstLook::default();
             let ask = async |head: &Head| match selection {
                 Selection::Named(_) => may_discard(Loss::Content { guard, disk, head, first }).await,
-                Selection::ClonesOf(_) => may_discard(Loss::ContentOfClone { guard, disk, head, first }).await,
+                Selection::ClonesOf(_) => may_discard(Loss::ContentOfClone { guard, disk, head, first, to }).await,
             };
             // Even if it is forced, since only the next boot shows an overlay that nobody could note.
             let can_wait = |head: &Head| head.switches.auto_reset && image.is_some();

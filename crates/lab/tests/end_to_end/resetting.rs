@@ -134,6 +134,7 @@ fn a_rollout_names_the_written_clones_that_it_skips() {
     assert!(!rollout.status.success() && rollout.stderr.contains("skipped 3 disks"), "{rollout:?}");
     for disk in ["drained", "dirty", "reverted"] {
         assert!(rollout.stdout.contains(&format!("skipped {disk}: disk {disk} has been written")), "{rollout:?}");
+        assert!(rollout.stdout.contains(&format!("`blockpool disk reset {disk} --to new`")), "{rollout:?}");
         assert_reads(&cluster, disk, &[&old[..last], &[1; 4096]].concat());
     }
     ["fresh", "idle", "wiped", "pooled"].iter().for_each(|disk| assert_reads(&cluster, disk, &new));

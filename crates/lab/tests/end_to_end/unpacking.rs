@@ -57,7 +57,8 @@ fn each_format_and_compression_gives_the_same_image_from_a_file_and_from_a_pipe(
     let tools = [("gz", "gzip"), ("raw.xz", "xz"), ("zst", "zstd"), ("zst", "pzstd"), ("bz2", "bzip2")];
     let ways = ways.map(|(format, way)| (format, way.to_owned())).into_iter().chain(tools.map(in_halves));
     for (number, (format, way)) in ways.enumerate() {
-        let proof = if format == "raw" { "--size 4M" } else { "" };
+        let is_raw = format.starts_with("raw") || ["gz", "zst", "bz2"].contains(&format);
+        let proof = if is_raw { "--size 4M" } else { "" };
         shell(&cluster, &format!("{way}; cat packed | import pipe{number} - --format {format} {proof}"));
         shell(&cluster, &format!("mv packed disk.{format}; import file{number} disk.{format}"));
         for image in ["file", "pipe"] {
@@ -72,10 +73,10 @@ fn a_refusal_says_what_to_type_for_a_file_whose_name_misleads() {
     shell(&cluster, "qemu-img convert -O qcow2 raw cloud.img; xz -0k cloud.img; cp cloud.img.xz download");
     shell(
         &cluster,
-        "cp raw raw.qcow2; cp cloud.img cloud.vmdk; qemu-img convert -O vpc -o force_size,subformat=fixed raw azure",
+        "cp raw raw.qcow2; gzip <raw >gzip.xz; cp cloud.img cloud.vmdk; qemu-img convert -O vpc -o force_size,subformat=fixed raw azure",
     );
     for (number, file) in
-        ["cloud.img", "cloud.img.xz", "download", "raw.qcow2", "cloud.vmdk", "azure"].into_iter().enumerate()
+        ["cloud.img", "cloud.img.xz", "download", "raw.qcow2", "gzip.xz", "cloud.vmdk", "azure"].into_iter().enumerate()
     {
         let import = format!("image import image{number} {}", cluster.path(file));
         let advised = |command: &str| {
@@ -98,6 +99,9 @@ fn a_size_or_a_checksum_shows_that_the_file_is_whole() {
     for (command, why) in [
         ("cat raw | import golden -".into(), "add --size"),
         ("cat raw | import golden - --as-is".into(), "add --size"),
+        ("cat short.gz | import golden - --format raw.gz".into(), "add --size"),
+        ("cat short.gz | import golden - --format raw.gz --size 4M".into(), "as --size says"),
+        ("cat short.gz | import golden - --size 4M".into(), "add --format raw.gz"),
         ("cat short | import golden - --size 4M".into(), "as --size says"),
         ("cat raw raw | import golden - --size 4M".into(), "as --size says"),
         ("import golden short.gz --size 4M".into(), "as --size says"),

@@ -35,7 +35,7 @@ pub struct Restore {
     pub new_name: Option<String>,
     /// One of the disk's own.
     pub snapshot: Option<String>,
-    /// None keeps the disk's setting, where that is plainly meant.
+    /// A disk that had auto-reset needs this choice.
     pub auto_reset: Option<bool>,
     pub from: FromFolder,
     pub tolerance: Tolerance,
@@ -96,18 +96,17 @@ async fn lacking_backing_image(operator: &Operator, restore: &Restore, disk: &St
 }
 
 impl Restore {
-    /// A copy may be made to keep its content, or to serve as another desktop that keeps nothing.
+    /// A disk may be restored for its content, or to serve again as a desktop that keeps nothing.
     fn auto_reset_for(&self, disk: &StoredDisk) -> Result<bool> {
-        let is_copy = self.snapshot.is_some() || self.new_name.as_ref().is_some_and(|name| *name != self.name);
         let (had_it, is_clone) = (disk.switches.auto_reset, disk.description.origin.is_some());
         ensure!(
-            self.auto_reset.is_some() || !(had_it && is_copy),
+            self.auto_reset.is_some() || !had_it,
             "it has auto-reset; add `--auto-reset off` to keep what the new disk holds, or `--auto-reset on` to have that \
              discarded at its VM's next boot and after each shutdown"
         );
         let can_have_it = had_it || is_clone && disk.description.home.is_none();
         ensure!(self.auto_reset != Some(true) || can_have_it, "only a layered clone can have auto-reset");
-        Ok(self.auto_reset.unwrap_or(had_it))
+        Ok(self.auto_reset.unwrap_or(false))
     }
 
     /// The new disk may be the last copy of these writes, and no takeover of the old one takes it back.

@@ -14,7 +14,7 @@ pub use packing::Packing;
 use super::formats::{Compression, Format, HEAD_BYTES, VHD_FOOTER_BYTES, is_fixed_vhd};
 use super::limits::check_size;
 use super::{Bars, notice};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use checksum::Checked;
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
@@ -51,8 +51,19 @@ pub(super) fn unpack(
     source.by_ref().take(HEAD_BYTES).read_to_end(&mut head)?;
     let whole = head.as_slice().chain(source.by_ref());
     if let Some(compression) = packing.compression {
-        let is_so = matches!(Format::of(&head), Format::Compressed(found) if found == compression);
-        ensure!(is_so, "it is taken for {packing}, but is not compressed in that way; correct its name or --format");
+        match Format::of(&head) {
+            Format::Compressed(found) if found == compression => {}
+            Format::Compressed(found) => {
+                let other = Packing { compression: Some(found), ..packing };
+                bail!(
+                    "it is taken for {packing}, but is compressed in another way; if it is {other}, add --format {other}"
+                )
+            }
+            _ => bail!(
+                "it is taken for {packing}, but is not compressed in that way; if it has been decompressed already, take \
+                 the last suffix off its name and off any --format"
+            ),
+        }
     }
     let copy = match packing.compression {
         None => spool(whole),

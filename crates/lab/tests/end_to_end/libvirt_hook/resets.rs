@@ -615,7 +615,7 @@ fn an_image_that_a_saved_vm_reads_is_kept() {
 }
 
 #[test]
-fn a_restored_desktop_keeps_its_auto_reset_and_a_copy_needs_a_choice() {
+fn restoring_a_desktop_with_auto_reset_needs_a_choice() {
     let cluster = cluster_of_clones();
     let (libvirt, disk) = (Libvirt::new(&cluster, 0, &DISKS), DISKS[0]);
     libvirt.start();
@@ -630,7 +630,8 @@ fn a_restored_desktop_keeps_its_auto_reset_and_a_copy_needs_a_choice() {
     cluster.ok(&format!("{restore} --as copy --auto-reset off"));
     assert_eq!(cluster.disk("copy")["auto_reset"], false);
     cluster.ok(&format!("disk delete {disk}"));
-    cluster.ok(&restore);
+    assert!(cluster.fails(&restore).contains("--auto-reset off"));
+    cluster.ok(&format!("{restore} --auto-reset on"));
     assert_eq!(bytes_of_disks(&cluster)[0], 1);
     libvirt.start();
     assert_eq!(bytes_of_disks(&cluster)[0], 100, "the next user has booted from the last one's data");
