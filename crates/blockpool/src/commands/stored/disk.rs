@@ -201,6 +201,9 @@ async fn open_folder(
         let finding = if lack == Some(Lack::MaybeRecords) && !is_head_old {
             "its folder, which the preview of 0.3.0 wrote, is either a sound snapshot from the seconds after a host's \
              first write to it, or a copy that was not made at one instant and may lack writes"
+        } else if lack == Some(Lack::Sign) && !is_head_old {
+            "its folder is either a sound snapshot of an array that was too full for a new file, or a copy that was not \
+             made at one instant and may lack writes"
         } else if lack == Some(Lack::Inherited) && !is_head_old {
             "it has just changed hands, and its new owner has not yet logged writes that an earlier export may have had"
         } else {
@@ -228,6 +231,8 @@ enum Lack {
     Records,
     /// Under a head of the first format, no file says whether there have been records.
     MaybeRecords,
+    /// It has no file of its head's epoch. Either a slow copy has missed them all, or the array took none.
+    Sign,
     /// Its owner has yet to log writes that a stopped holder had rescued.
     Inherited,
 }
@@ -258,18 +263,17 @@ async fn find_state(
     if has_passed_rescue {
         return Ok((end, Some(Lack::Inherited)));
     }
-    let records = match store::find_records(io, &end, head.epoch).await? {
-        // A command on the array itself reads the head again instead. A lone owner makes no records (S15).
-        Records::NoSign if is_copy && head.format == HeadFormat::Third && !head.is_alone => Records::Lost,
-        records => records,
-    };
-    let counted = match records {
+    let counted = match store::find_records(io, &end, head.epoch).await? {
         // A closed disk's checkpoint counts only by becoming the next base (S14).
         _ if head.tenure == Tenure::Closed => head.base,
         Records::Newest(position) => position,
         Records::NoSign if head.format == HeadFormat::First && end.position() > head.base => {
             let is_last = end.is_before_any_sweep(io, Settings::default()).await?;
             return Ok((end, (!is_last).then_some(Lack::MaybeRecords)));
+        }
+        // A command on the array itself reads the head again instead. A lone owner makes no records (S15).
+        Records::NoSign if is_copy && head.format == HeadFormat::Third && !head.is_alone => {
+            return Ok((end, (!is_rescued).then_some(Lack::Sign)));
         }
         Records::NoneYet | Records::NoSign => head.base,
         Records::Lost if is_rescued => return Ok((end, None)),
