@@ -6,7 +6,7 @@ use super::{Operator, some_of};
 use anyhow::{Result, ensure};
 use blockpool_block::{DiskId, Incarnation};
 use blockpool_cluster::etcd::{HostEntry, host_id};
-use blockpool_cluster::links::HostStatus;
+use blockpool_cluster::links::{HostStatus, is_other_version};
 use blockpool_disk::Head;
 use futures::StreamExt;
 use futures::future::join_all;
@@ -47,6 +47,26 @@ enum Silence {
     /// A machine that is frozen or cut off looks just like one that is off, and a firewall refuses a call just as a
     /// machine does whose daemon has ended.
     Unexplained,
+}
+
+impl Silence {
+    /// `why` is what a question to that host has ended with.
+    async fn of(entry: &HostEntry, why: &str) -> Silence {
+        match timeout(CONNECTED_WITHIN, TcpStream::connect(entry.address)).await {
+            Ok(Ok(_)) if why == TIMED_OUT => Silence::Paused,
+            _ if is_other_version(why) => Silence::Unexplained,
+            Ok(Err(error))
+                if error.kind() == ErrorKind::ConnectionRefused
+                    && !entry.is_forwarded
+                    && is_free_here(entry.address) =>
+            {
+                Silence::Ended
+            }
+            _ if entry.powered_off => Silence::Ended,
+            _ if entry.retired => Silence::Forgotten,
+            _ => Silence::Unexplained,
+        }
+    }
 }
 
 impl Operator {
@@ -162,21 +182,7 @@ impl Operator {
             }
             Err(why) => why,
         };
-        let silence = match timeout(CONNECTED_WITHIN, TcpStream::connect(entry.address)).await {
-            Ok(Ok(_)) if why == TIMED_OUT => Silence::Paused,
-            _ if blockpool_cluster::links::is_other_version(&why) => Silence::Unexplained,
-            Ok(Err(error))
-                if error.kind() == ErrorKind::ConnectionRefused
-                    && !entry.is_forwarded
-                    && is_free_here(entry.address) =>
-            {
-                Silence::Ended
-            }
-            _ if entry.powered_off => Silence::Ended,
-            _ if entry.retired => Silence::Forgotten,
-            _ => Silence::Unexplained,
-        };
-        Called { entry, is_member, silence: Some(silence), status: Err(why) }
+        Called { silence: Some(Silence::of(&entry, &why).await), entry, is_member, status: Err(why) }
     }
 
     async fn ask_agent_about(&self, host: &mut Called) {
@@ -274,6 +280,22 @@ impl RollCall {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_host_that_refuses_this_version_runs_whatever_the_operator_has_said() {
+        let daemon = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        for (mark, otherwise) in [("powered_off", Silence::Ended), ("retired", Silence::Forgotten)] {
+            let mut entry = serde_json::json!({
+                "id": Incarnation::LOST, "name": "hv1", "domain": "hv1", "address": daemon.local_addr().unwrap(),
+                "replicas": 1, "powered_off": false, "retired": false,
+            });
+            entry[mark] = true.into();
+            let entry = serde_json::from_value(entry).unwrap();
+            assert!(Silence::of(&entry, "connection reset").await == otherwise, "{mark}");
+            let refusal = "this host speaks protocol version 19, not 20";
+            assert!(Silence::of(&entry, refusal).await == Silence::Unexplained, "{mark}");
+        }
+    }
 
     #[test]
     fn only_an_address_of_this_machine_where_nothing_listens_shows_that_a_daemon_has_ended() {
