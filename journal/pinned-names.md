@@ -11,6 +11,8 @@ a CD that went in just before a snapshot, and a VM that moved while its daemon w
 `DISK/@PIN` hashes the disk's identity, its `content_since` and its last writer. That is the number which saves already stored for a read-only disk, so their checks serve both kinds of name.
 A prototype had shown the idea with a snapshot's pinned name as the CD: 0.3.0 reverted to the old content after a rollout, and failed once the snapshot was gone.
 
+At first only the handshake checked the writer. A backup of a stopped VM's disk then read on when the VM started, and its copy mixed both contents with no error. So each connection keeps its pin, and is judged by every later head.
+
 Plain names stay, since every tool and script uses them. Their rule is R36.
 
 | Option for plain names | Result |
@@ -39,7 +41,8 @@ On loopback, `/proc/PID/fd` would tell A from B and pass both scripts, but again
 
 A reader used to be let in after 0.5 s with the size in etcd's record, which an interrupted resize or revert leaves old. The size was checked before the first read, but `nbdinfo --size` never reads.
 Marking the record before each such command was considered, and would have needed every command to remember it. Now the reader's host learns etcd's head and asks the owner, which needs no array.
-Only a disk that could answer no read leaves the handshake waiting. The cost is that a new reader is refused after 30 s of that, where it used to wait in its first read. Waiting longer would fill the places for handshakes, which VMs need.
+Only a disk that could answer no read leaves the handshake waiting. At first a new reader was refused after 30 s of that, for fear that it would fill the places for handshakes, which VMs need.
+That failed backups which 0.3.0 had let wait in their first read. So a quarter of the places may now wait for as long as their clients stay connected, and only further readers are refused.
 
 ## What went
 

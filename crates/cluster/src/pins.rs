@@ -10,13 +10,13 @@ pub struct Pin {
     pub disk: DiskId,
     /// See [`blockpool_disk::Head::content_since`].
     pub content_since: u32,
-    /// A token that is only reserved counts, since a restored VM writes with it.
+    /// See [`blockpool_disk::Head::writer`].
     pub last_writer: Option<Token>,
 }
 
 impl Pin {
     pub fn of(disk: DiskId, head: &blockpool_disk::Head) -> Pin {
-        Pin { disk, content_since: head.content_since, last_writer: head.reserved().or(head.attachments.last_writer) }
+        Pin { disk, content_since: head.content_since, last_writer: head.writer() }
     }
 
     pub fn version(self) -> u64 {

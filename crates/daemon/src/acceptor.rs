@@ -12,7 +12,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// For each listener.
-const MAX_EXCHANGES: usize = 512;
+pub const MAX_EXCHANGES: usize = 512;
 /// When all places are taken, a newcomer waits until the oldest exchange has had this long. An honest crowd has moved
 /// on by then. Otherwise there is a flood, and newcomers stop waiting: the kernel's backlog would fill, and drop callers.
 const TIME_WHEN_FULL: Duration = Duration::from_millis(500);
@@ -93,9 +93,14 @@ impl Heard {
     pub async fn while_looking_up<T, E>(&self, lookup: impl Future<Output = Result<T, E>>) -> Result<T, E> {
         self.advance(Lookup::NotAsked, Lookup::UnderWay);
         let began = Instant::now();
-        let found = lookup.await.inspect(|_| *self.hosts_time() += began.elapsed());
+        let found = lookup.await.inspect(|_| self.excuse(began.elapsed()));
         self.advance(Lookup::UnderWay, Lookup::Ended(Instant::now()));
         found
+    }
+
+    /// The caller has waited for the host for so long.
+    pub fn excuse(&self, time: Duration) {
+        *self.hosts_time() += time;
     }
 
     /// Ends once the caller has had so long, not counting the host's own time.

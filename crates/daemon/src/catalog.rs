@@ -5,6 +5,7 @@ use super::clock;
 use super::log_limit::LogLimit;
 use super::mailbox::{Event, Mailbox};
 use super::opened::{Opened, Opening};
+use super::waiting_room::{Asker, Seat, WaitingRoom};
 use blockpool_block::{Attachment, DiskId, DiskRecord, HostId, Image, Volume, VolumeName};
 use blockpool_cluster::etcd::{Etcd, EtcdError, Named};
 use blockpool_cluster::pins::{Pin, pinned_disk};
@@ -24,6 +25,8 @@ const WAIT_FOR_NEWS: Duration = Duration::from_secs(30);
 /// A disk that takes longer to describe itself may be waiting. Its writer is let in, and waits with its first request.
 const DESCRIBE_WITHIN: Duration = Duration::from_millis(500);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// A seated reader may wait for hours, and each of its tries costs etcd two requests.
+const SEATED_RETRY_PAUSE: Duration = Duration::from_secs(1);
 const LOOK_FOR_END_EVERY: Duration = Duration::from_secs(1);
 const NAMES_AT_ONCE: usize = 32;
 /// Each request to etcd takes buffers, and stands in the way of those that disks wait for.
@@ -35,6 +38,7 @@ pub struct Catalog {
     mailbox: Mailbox,
     state: Arc<Mutex<State>>,
     listings: Arc<Semaphore>,
+    waiting_room: WaitingRoom,
     /// Each handshake has a clone, and waits for a silent etcd only once in a listing.
     is_listing_without_etcd: bool,
     host: HostId,
@@ -66,6 +70,8 @@ enum Refusal {
     Final(String),
     /// For lack of an answer from etcd or the array.
     ForNow(String),
+    /// The disk exists, but can't tell a reader its size yet.
+    NoSize(String),
 }
 
 impl Catalog {
@@ -76,6 +82,7 @@ impl Catalog {
             mailbox,
             state: Arc::default(),
             listings,
+            waiting_room: WaitingRoom::new(),
             is_listing_without_etcd: false,
             host,
             is_on_files,
@@ -167,6 +174,52 @@ impl Catalog {
         opening
     }
 
+    /// With an asker, the reader of a disk that can't give its size waits for as long as it stays connected.
+    pub async fn open_for(&self, asked: &str, asker: Option<Asker<'_>>) -> Result<(ExportInfo, Opened), String> {
+        let name = asked.split_once(['@', '/']).map_or(asked, |(name, _)| name);
+        let (_opening, deadline) = (self.begin_opening(name), Instant::now() + WAIT_FOR_NEWS);
+        loop {
+            // Without the boxes, every handshake would have room for a lookup from its first byte on (R30).
+            let why = match Box::pin(self.try_to_open(name, asked)).await {
+                Ok(opened) => return Ok(opened),
+                Err(Refusal::Final(why)) => return Err(why),
+                Err(Refusal::ForNow(why)) => why,
+                Err(Refusal::NoSize(why)) => match asker.and_then(|asker| self.waiting_room.seat(asker)) {
+                    Some(seat) => return Box::pin(self.open_seated(name, asked, seat)).await.unwrap_or(Err(why)),
+                    None => why,
+                },
+            };
+            if Instant::now() >= deadline {
+                return Err(why);
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// None if the reader hangs up.
+    async fn open_seated(
+        &self,
+        name: &str,
+        asked: &str,
+        seat: Seat<'_>,
+    ) -> Option<Result<(ExportInfo, Opened), String>> {
+        let began = Instant::now();
+        let tries = async {
+            loop {
+                sleep(if began.elapsed() < WAIT_FOR_NEWS { RETRY_PAUSE } else { SEATED_RETRY_PAUSE }).await;
+                match self.try_to_open(name, asked).await {
+                    Ok(opened) => return Ok(opened),
+                    Err(Refusal::Final(why)) => return Err(why),
+                    Err(Refusal::ForNow(_) | Refusal::NoSize(_)) => {}
+                }
+            }
+        };
+        tokio::select! {
+            result = tries => Some(result),
+            () = seat.until_hang_up() => None,
+        }
+    }
+
     async fn try_to_open(&self, name: &str, asked: &str) -> Result<(ExportInfo, Opened), Refusal> {
         let is_writer = asked[name.len()..].starts_with('@');
         match self.etcd.name(name).await.map(|found| found.map(|it| it.named)) {
@@ -208,7 +261,10 @@ impl Catalog {
             let head = self.remember_disk(record.clone(), witnessed);
             answer = self.ask_with(record.id, head.map(Box::new), Command::LookUp).await;
         }
-        self.open_as_answered(record, asked, answer, "its owner or the array")
+        match self.open_as_answered(record, asked, answer, "its owner or the array") {
+            Err(Refusal::ForNow(why)) if snapshot_in(asked).is_none() => Err(Refusal::NoSize(why)),
+            result => result,
+        }
     }
 
     /// With a head that etcd has had, the host can ask the disk's owner, and needs no answer from the array.
@@ -272,13 +328,13 @@ impl Catalog {
                 }
                 let record = as_described(record, description);
                 self.remember_disk(record.clone(), Some(head.clone()));
-                let plain = self.unpin(asked, Pin::of(record.id, &head))?;
-                self.open_disk(&record, head, plain).map_err(Refusal::Final)
+                let present = Pin::of(record.id, &head);
+                self.open_present(&record, head, asked, present)
             }
             Some(Ok(Outcome::Guessed { known, content_since, last_writer, description })) => {
-                let asked = self.unpin(asked, Pin { disk: record.id, content_since, last_writer })?;
+                let present = Pin { disk: record.id, content_since, last_writer };
                 let record = as_described(record, description);
-                let (info, mut opened) = self.open_disk(&record, known, asked).map_err(Refusal::Final)?;
+                let (info, mut opened) = self.open_present(&record, known, asked, present)?;
                 if let Export::Disk(export) = &mut opened.export {
                     export.guessed_size = Some(info.size_bytes..=info.size_bytes);
                     export.guessed_content = Some(content_since);
@@ -289,6 +345,20 @@ impl Catalog {
             Some(Err(error)) => Err(Refusal::ForNow(format!("disk {} waits: {error}", record.name))),
             _ => Err(Refusal::ForNow(format!("disk {} waits: {silent} doesn't answer", record.name))),
         }
+    }
+
+    fn open_present(
+        &self,
+        record: &DiskRecord,
+        head: Head,
+        asked: &str,
+        present: Pin,
+    ) -> Result<(ExportInfo, Opened), Refusal> {
+        let (info, mut opened) = self.open_disk(record, head, self.unpin(asked, present)?).map_err(Refusal::Final)?;
+        if let Export::Disk(export) = &mut opened.export {
+            export.pinned_writer = pinned_disk(asked).map(|_| present.last_writer);
+        }
+        Ok((info, opened))
     }
 
     /// Takes the pin off `DISK/@PIN`, if it is the present one. Any other name stays as it is.
@@ -334,6 +404,7 @@ impl Catalog {
             guessed_size: None,
             is_outdated: false,
             guessed_content: None,
+            pinned_writer: None,
         };
         let volumes = origin.iter().map(|image| image.volume.clone()).collect();
         let opened = self.for_reading(name.clone(), Export::Disk(Box::new(export)), volumes);
@@ -365,6 +436,7 @@ impl Catalog {
             guessed_size: None,
             is_outdated: false,
             guessed_content: None,
+            pinned_writer: None,
         }));
         Ok((info, Opened { access, ..self.for_reading(name, export, volumes) }))
     }
@@ -445,17 +517,7 @@ impl Exports for Catalog {
     }
 
     async fn open(&mut self, asked: &str) -> Result<(ExportInfo, Opened), String> {
-        let name = asked.split_once(['@', '/']).map_or(asked, |(name, _)| name);
-        let (_opening, deadline) = (self.begin_opening(name), Instant::now() + WAIT_FOR_NEWS);
-        loop {
-            // Without the box, every handshake would have room for a lookup from its first byte on (R30).
-            match Box::pin(self.try_to_open(name, asked)).await {
-                Ok(opened) => return Ok(opened),
-                Err(Refusal::ForNow(_)) if Instant::now() < deadline => {}
-                Err(Refusal::ForNow(why) | Refusal::Final(why)) => return Err(why),
-            }
-            sleep(RETRY_PAUSE).await;
-        }
+        self.open_for(asked, None).await
     }
 }
 

@@ -46,6 +46,7 @@ impl Errands {
             guessed_size: None,
             is_outdated: false,
             guessed_content: None,
+            pinned_writer: None,
         }));
         let request = Request::Read { offset: 0, length: BLOCK_BYTES as u32 };
         [Input::Connect { connection, export }, Input::Request { id: RequestId { connection, cookie: 0 }, request }]

@@ -11,6 +11,7 @@ use super::mailbox::{Event, Mailbox};
 use super::migrations::Migrations;
 use super::opened::Opened;
 use super::users::{LocalClient, Note, Route, Stage, Users};
+use super::waiting_room::Asker;
 use blockpool_array::Array;
 use blockpool_block::{AttachmentName, DiskId, Incarnation};
 use blockpool_cluster::links::{self, Answer, Caller, Question, Reading, TokenUser};
@@ -23,6 +24,7 @@ use blockpool_nbd::{DirtyBitmap, ExportInfo, Exports, Handshake, Outcome, Tls};
 use rustls::ServerConfig;
 use std::io;
 use std::net::IpAddr;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -50,6 +52,8 @@ pub struct Handshakes {
     pub is_simple_client: bool,
     /// That of a client over TCP.
     pub machine: Option<IpAddr>,
+    /// That of an NBD client.
+    pub socket: Option<RawFd>,
     pub heard: Heard,
     /// Told when an operator asks the host to leave.
     pub evacuation: Arc<Notify>,
@@ -204,6 +208,7 @@ impl Handshakes {
 
     async fn greet_unix_client(mut self, socket: UnixStream, heard: Heard) -> io::Result<()> {
         self.catalog.via = Transport::Unix;
+        self.socket = Some(socket.as_raw_fd());
         self.process = Some(LocalClient::opposite(&socket)?);
         self.greet_client(socket, heard).await
     }
@@ -215,6 +220,7 @@ impl Handshakes {
         tls: Option<Arc<ServerConfig>>,
     ) -> io::Result<()> {
         self.machine = Some(socket.peer_addr()?.ip());
+        self.socket = Some(socket.as_raw_fd());
         socket.set_nodelay(true)?;
         blockpool_nbd::keep_alive(&socket)?;
         let Some(tls) = tls else { return self.greet_client(socket, heard).await };
@@ -244,7 +250,8 @@ impl Handshakes {
         if name.contains('/') && is_plain(name) {
             Box::pin(self.remember_reader(name)).await?;
         }
-        let (mut info, mut opened) = self.catalog.open(name).await?;
+        let asker = self.socket.map(|socket| Asker { socket, heard: &self.heard });
+        let (mut info, mut opened) = self.catalog.open_for(name, asker).await?;
         if let Some(home) = opened.home() {
             opened.home_lock = Some(self.home_locks.take(home).await?);
         }

@@ -51,6 +51,7 @@ mod sweeper;
 #[cfg(test)]
 mod testing;
 mod users;
+mod waiting_room;
 
 pub use config_check::check_config;
 pub use generation::Generation;

@@ -146,6 +146,7 @@ pub async fn start(
         process: None,
         is_simple_client: false,
         machine: None,
+        socket: None,
         heard: Default::default(),
         evacuation: evacuation.clone(),
         background: Handle::current(),

@@ -214,6 +214,11 @@ impl Head {
         current.filter(|_| self.marks.saved && current != self.attachments.last_writer)
     }
 
+    /// The last writer, as a pinned name holds it. A token that is only reserved counts, since a restored VM writes with it.
+    pub fn writer(&self) -> Option<Token> {
+        self.reserved().or(self.attachments.last_writer)
+    }
+
     pub fn is_notice(&self) -> bool {
         self.is_alone && self.owner().is_some_and(|owner| owner.run == 0)
     }

@@ -97,7 +97,7 @@ async fn guess(disk: &Disk) -> Option<Outcome> {
     let head = read_head(disk).await.ok().filter(|head| head.tenure == Tenure::Closed)?;
     let view = View::open(&Array::of(disk), &disk.pages, disk.id(), head.base).await.ok()?;
     let known = disk.state().head().filter(|known| !known.supersedes(head.epoch))?.clone();
-    let (content_since, last_writer) = (head.content_since, head.reserved().or(head.attachments.last_writer));
+    let (content_since, last_writer) = (head.content_since, head.writer());
     Some(Outcome::Guessed { known, content_since, last_writer, description: view.description().clone() })
 }
 

@@ -25,7 +25,7 @@ pub(crate) struct ImageRead {
 }
 
 pub(crate) fn connect(disk: &Disk, id: ConnectionId, export: Export) {
-    let Export { head, token, snapshot, guessed_size, guessed_content, is_outdated, .. } = export;
+    let Export { head, token, snapshot, guessed_size, guessed_content, pinned_writer, is_outdated, .. } = export;
     let content_since = guessed_content.unwrap_or(head.content_since);
     disk.learn(&head);
     disk.change(|state| {
@@ -54,11 +54,13 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, export: Export) {
             .filter(|_| !is_outdated)
             .map(|position| SnapshotReader { position, views: Default::default() }.into());
         let (writes, ranges, tasks) = Default::default();
-        let premise = if is_outdated || state.head().is_some_and(|newest| newest.content_since > content_since) {
+        let mut premise = if is_outdated {
             Premise::Broken
         } else {
-            Premise::Holds { content_since, is_size_known: guessed_size.is_none() }
+            let pin = pinned_writer.map(|writer| (head.epoch.number, writer));
+            Premise::Holds { content_since, is_size_known: guessed_size.is_none(), pin }
         };
+        premise.review(state.head().expect("a head has just been learnt"));
         let mut connection =
             Connection { access, premise, has_departed: false, writes, written_to: 0, ranges, tasks, snapshot };
         if let Some(sizes) = guessed_size {

@@ -46,10 +46,21 @@ pub(crate) enum Access {
 /// What its client was told in the handshake (D16).
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Premise {
-    /// The content is that of this [`crate::Head::content_since`].
-    Holds { content_since: u32, is_size_known: bool },
+    /// The content is that of this [`crate::Head::content_since`]. For a pinned name, heads after that epoch have that writer.
+    Holds { content_since: u32, is_size_known: bool, pin: Option<(u32, Option<Token>)> },
     /// For good. The connection stays open, since QEMU would connect again and go on.
     Broken,
+}
+
+impl Premise {
+    pub fn review(&mut self, head: &crate::Head) {
+        let is_other_writer = |(epoch, writer)| head.epoch.number > epoch && head.writer() != writer;
+        if matches!(*self, Premise::Holds { content_since, pin, .. }
+            if content_since < head.content_since || pin.is_some_and(is_other_writer))
+        {
+            *self = Premise::Broken;
+        }
+    }
 }
 
 impl Connection {

@@ -114,6 +114,7 @@ impl Rig {
             guessed_size: Some(size_bytes..=size_bytes),
             is_outdated: false,
             guessed_content: None,
+            pinned_writer: None,
         };
         self.give(host, self.now, move |disks| disks.handle_connect(connection, export));
         Client { host, connection }
@@ -128,6 +129,7 @@ impl Rig {
             guessed_size: None,
             is_outdated: false,
             guessed_content: None,
+            pinned_writer: None,
         };
         self.give(host, self.now, move |disks| disks.handle_connect(connection, export));
     }

@@ -172,15 +172,19 @@ fn with_etcd_and_all_hosts_gone_a_disk_comes_back_with_all_that_was_logged() {
     let said = cluster.ok("recover --abandon-hosts");
     assert!(said.contains("no answer from host-0, host-1, host-2") && said.contains("or gone: vm."), "{said}");
     cluster.wait_for_all_hosts().unwrap();
-    // A reader waits in its handshake, and is then refused.
+    // A reader waits in its handshake.
     let mut early = nbd::Client::negotiating(&cluster.socket(0));
-    let early = std::thread::spawn(move || early.go(b"vm").unwrap());
+    let early = std::thread::spawn(move || (early.go(b"vm").unwrap(), early));
     assert!(cluster.fails("disk attach vm --host host-0").contains("reopen"));
     assert_eq!(cluster.disk("vm")["state"], "waiting");
     cluster.ok("disk delete unwanted");
 
-    assert_ne!(early.join().unwrap(), nbd::REPLY_ACK);
+    assert!(!early.is_finished(), "the reader of a waiting disk has an answer");
     cluster.ok(REOPEN);
+    let (reply, mut early) = early.join().unwrap();
+    assert_eq!(reply, nbd::REPLY_ACK);
+    assert!(early.read(0, 4096) == content[..4096]);
+    drop(early);
     cluster.write(0, "vm", 8192, &[9; 4096]);
     content[8192..12288].fill(9);
     cluster.assert_holds(1, "vm", &content);

@@ -58,6 +58,7 @@ impl World {
             guessed_size: None,
             is_outdated: false,
             guessed_content: None,
+            pinned_writer: None,
         };
         self.process(host)?;
         let connection = ConnectionId(self.serial());
