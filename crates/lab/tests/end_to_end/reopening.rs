@@ -119,10 +119,12 @@ fn blocks_that_only_the_owner_fails_to_read_are_not_given_up() {
     let scope = Scope { mount: Some(format!("host-{owner}")), ..cluster.segments_of("vm") };
     cluster.break_mount(MountFault::Fail, scope).unwrap();
     drop((first_guest, guest));
-    assert!(cluster.fails("drain").contains("check the array"));
+    // It reads them through a helper.
+    cluster.ok("drain");
 
     let refusal = cluster.fails(REOPEN);
-    assert!(refusal.contains("path") && !refusal.contains("--accept-damage"), "{refusal}");
+    assert!(refusal.contains("nothing to reopen") && !refusal.contains("--accept-damage"), "{refusal}");
+    assert_holds(&cluster, owner, &content);
     cluster.heal_mounts(None).unwrap();
     assert_holds(&cluster, 0, &content);
 }
