@@ -536,7 +536,8 @@ fn is_final(answer: &Answer) -> bool {
 
 /// The part after the slash in `DISK/SNAPSHOT`.
 fn snapshot_in(export: &str) -> Option<&str> {
-    export.split_once('/').map(|(_, snapshot)| snapshot).filter(|_| pinned_disk(export).is_none())
+    let (disk, snapshot) = export.split_once('/')?;
+    (!disk.contains('@') && pinned_disk(export).is_none()).then_some(snapshot)
 }
 
 fn as_described(record: DiskRecord, Description { size_bytes, origin, home, .. }: Description) -> DiskRecord {
