@@ -78,11 +78,12 @@ fn writes_are_logged_within_ten_seconds_on_uneven_paths() {
     }
 }
 
-/// A known issue. Answers that keep their order come later the more there are, so the jitter passes for a queue.
+/// A known issue. When the jitter begins, the floor waits until a write is 5 s old, and then needs seconds to grow.
 #[test]
 #[should_panic(expected = "misses the aim")]
 fn a_lone_heavy_writer_is_logged_within_ten_seconds_on_a_jittery_path() {
     let figures = burst(&format!("{STEADY_WRITERS} --path jittery --hosts 3 --writers 1"));
+    assert!(figures.worst_unlogged_seconds < 11.0 && figures.oldest_unlogged_seconds < 9.0, "{figures:?}");
     assert!(figures.worst_unlogged_seconds < 10.0, "the oldest write misses the aim: {figures:?}");
 }
 

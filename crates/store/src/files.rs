@@ -11,6 +11,9 @@ use std::ops::Range;
 
 /// How many operations one step of a procedure has under way. With 1 MiB and 5 ms each, that is 3 GB a second.
 const SIDE_BY_SIDE: usize = 16;
+/// The same for a file's writes and their samples, which take little further memory. A disk's batches follow each other,
+/// so on a long path their round trips limit its rate. See journal/a-floor-for-logging.md.
+const PARTS_SIDE_BY_SIDE: usize = 64;
 
 /// The longest read that the store asks for, where it has the choice.
 pub(crate) const READ_BYTES: u64 = 1 << 20;
@@ -20,7 +23,11 @@ pub(crate) const OP_BYTES: u64 = 64 << 10;
 
 /// Gives the results in order. All work runs to its end, also after a part has failed.
 pub(crate) fn side_by_side<F: Future>(work: impl IntoIterator<Item = F>) -> impl Future<Output = Vec<F::Output>> {
-    stream::iter(work.into_iter().collect::<Vec<F>>()).buffered(SIDE_BY_SIDE).collect()
+    so_many_at_once(SIDE_BY_SIDE, work)
+}
+
+fn so_many_at_once<F: Future>(most: usize, work: impl IntoIterator<Item = F>) -> impl Future<Output = Vec<F::Output>> {
+    stream::iter(work.into_iter().collect::<Vec<F>>()).buffered(most).collect()
 }
 
 /// Which file a read must reach.
@@ -149,11 +156,11 @@ impl<I: Io> Files<'_, I> {
 
     pub async fn write(self, file: impl Into<File>, writes: &[Write]) -> Result<()> {
         let name = file.into().name();
-        let results = side_by_side(writes.iter().map(|Write { offset, payload }| {
+        let requests = writes.iter().map(|Write { offset, payload }| {
             let (offset, payload) = (*offset, payload.clone());
             self.ask(name.clone(), move |folder, file| FolderOp::Write { folder, file, offset, payload })
-        }));
-        results.await.into_iter().try_for_each(|result| result.map(drop))
+        });
+        so_many_at_once(PARTS_SIDE_BY_SIDE, requests).await.into_iter().try_for_each(|result| result.map(drop))
     }
 
     /// A write also succeeds on a file that was deleted, or that went back while it was written and so has a hole (D2).
@@ -166,7 +173,7 @@ impl<I: Io> Files<'_, I> {
                 if is_there { Ok(()) } else { Err(Error::Damaged(file.name())) }
             }
         };
-        side_by_side(samples.iter().map(compare)).await.into_iter().collect()
+        so_many_at_once(PARTS_SIDE_BY_SIDE, samples.iter().map(compare)).await.into_iter().collect()
     }
 }
 
