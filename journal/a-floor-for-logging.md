@@ -78,9 +78,30 @@ The awaited hosts' share and the weight of urgent writers were not switched off 
 - **Reads on a full array are slower,** since the floor finds the capacity by making a short queue every few seconds. Their p99 goes from 23 to 57 ms in `burst`, and from 24 to 121 ms in `burst-wide`.
   The p99 wait goes from 6.8 to 8.5 s in `workday`, and from 10.6 to 16.5 s in `morning-few-ops`. Option 9 costs much less, but misses the 10 s.
   A slower return after *repeated* queues might give both, and was not tried.
-- **A lone heavy writer on a jittery path is still late.** At 56 MiB/s its oldest write was 14 s old with options 8 and 9, against 26 s with no floor. Its test is expected to fail.
-  My guess is that answers which keep their order come later the more there are, so that the jitter passes for a queue, and no other host tells otherwise.
+- **A lone heavy writer is a little late when its path begins to jitter.** The next section has the causes. Its test is expected to fail.
 - Only the four rows above and the three paths were played. Sites of several cells were not.
+
+## A lone heavy writer
+
+At 56 MiB/s on the jittery path, one disk's oldest write reached 13.6 s and was still growing, against 26 s with no floor. The first guess was that the jitter passes for a queue.
+A trace of the pacer showed that this is rare. The floor stood at about 4,500 ops a second and the window at 128 ops, but at most 64 ops were under way.
+The store had only 16 of a batch's writes under way, and then 16 of its samples. So a batch of 64 MiB took about 29 round trips, and a disk's batches follow each other.
+The same limit made four writers late on an array that slows down, once a write counted as logged only with its record.
+
+These are the oldest unlogged writes in s, checked once a second. That can understate them by a second, so the tests now check ten times as often.
+
+| Requests under way | The lone writer | Four writers, and the array slows down |
+|---|--:|--:|
+| 16 | **12.9** | **10.6** |
+| 32 | **11.6** | 9.2 |
+| **64, as built** | 9.98, and **10.4** between the checks | 9.6 |
+| 128 | 9.98 | 8.6 |
+| 64, and a window of up to 256 ops | 9.98 | 9.6 |
+| 64, and a floor for every batch, however young | 8.9 | 8.2 |
+
+The lone writer now keeps up, and settles at under 8 s. What is left comes once, when the jitter begins. Its batches are cut by their size, and so are young, but the floor
+waits until a write is 5 s old. It then starts from 16 ops a second, and takes seconds to grow. The last option cures that. It was left out because it also turns the floor on
+wherever buffers fill, and what that costs reads on a full array is not known.
 
 ## The warning
 
