@@ -13,8 +13,9 @@
 
 The options' costs are reasoned, and not measured.
 
-**What is left.** Only an owner knows its record. While a disk has none, the list goes by a peer's log, and counts an interim rescue as logged. A reopen or a restore has those writes.
-An export may lack them, and says that the disk was in use.
+**With no owner.** Only an owner knows its record. The list went by a peer's log, and counted an interim rescue as logged. ownerless-disk-is-listed-as-logged showed 0 for both, and exports that lacked the writes.
+Before the list says 0 for such a disk, it now asks the array whether an export gets to the folder's end, and otherwise says "unknown". So does `status`, although a power cut would lose nothing then.
+A figure above 0 is still the holder's own, which leaves out an unrecorded batch. The metrics don't ask the array, so with no owner they say only what a reopen would lack.
 
 ## A rescue that a takeover passes
 
@@ -30,4 +31,5 @@ Two traps showed on paper. The new owner's first sweep deletes the rescue, so it
 And that record may have only the first of several inherited batches, so an owner that finds such a rescue records nothing until all of them count. Only then may a record come later than D3's 10 s.
 The rescue alone is no sign, since a deposed host may write one long afterwards.
 
-**What is left.** The new owner may die after logging a part of a log of several batches. Its successor's base is then beyond the rescue, and exports don't wait.
+**A second failover.** The new owner may die after logging a part of a log of several batches. Its successor's base is then beyond the rescue, and exports did not wait.
+A rescue now counts as passed until some later epoch has a record. A base that uses the rescue's own blocks has gone on from it, and holds no export up.

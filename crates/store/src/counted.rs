@@ -3,9 +3,11 @@
 //! A takeover may go on from before the folder's end, and log the later writes again. It never goes back behind what
 //! has counted, so a reader that stops there never gives an older state than an earlier reader did.
 
+use crate::PageCache;
 use crate::batch::{self, Batch, Side};
 use crate::blocks::{self, HOME_BLOCKS};
 use crate::check::has_its_files;
+use crate::end::find_end;
 use crate::error::{Result, unless_damaged};
 use crate::extent::{Content, Extent};
 use crate::file::{File, FileId, Kind};
@@ -18,7 +20,7 @@ use crate::rescue::is_of_last_rescue;
 use crate::settings::Settings;
 use crate::view::View;
 use blockpool_block::{DiskId, Fingerprint, Folder};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 /// What an epoch's records say (D3).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,16 +62,58 @@ fn stopped_holders_rescue(file: File) -> Option<FileId> {
     }
 }
 
-/// Whether this epoch has no record yet, and its base is before a rescue at which an export may have ended. That happens
-/// if a holder stops while a takeover's rename is on its way, or if the taker can't list the folder.
+/// Whether this epoch has no record yet, and its base may lack writes of a rescue at which an export may have ended. That
+/// happens if a holder stops while a takeover's rename is on its way, or if the taker can't list the folder. It lasts
+/// through later takeovers, until some owner has made a record.
 pub async fn has_passed_rescue(io: &impl Io, disk: DiskId, epoch: Epoch, base: Position) -> Result<bool> {
     let listed = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover }.list().await?;
-    let is_record = |file: &File| matches!(file, File::Record(at) if at.epoch == epoch) || *file == File::Epoch(epoch);
-    Ok(!listed.iter().any(is_record) && listed.into_iter().any(|file| shows_passed_rescue(file, epoch, base)))
+    if listed.iter().copied().filter_map(recorded_epoch).any(|recorded| recorded == epoch) {
+        return Ok(false);
+    }
+    let Some(rescue) = signs_of_passed_rescues(&listed, epoch, base).filter_map(stopped_holders_rescue).max() else {
+        return Ok(false);
+    };
+    if rescue > FileId::of(base) {
+        return Ok(true);
+    }
+    // The owners in between may have gone on from it.
+    let view = unless_damaged(View::open(io, &PageCache::new(0), disk, base).await)?;
+    let is_rescued = |file| matches!(file, File::Numbered(it) if it.epoch == rescue.epoch && is_of_last_rescue(it));
+    Ok(!view.is_some_and(|view| view.own_files().any(is_rescued)))
 }
 
-pub(crate) fn shows_passed_rescue(file: File, epoch: Epoch, base: Position) -> bool {
-    stopped_holders_rescue(file).is_some_and(|rescue| rescue.epoch.number < epoch.number && rescue > FileId::of(base))
+/// The files of stopped holders' rescues that lie beyond the base, or before an epoch that has ended with no record.
+pub(crate) fn signs_of_passed_rescues(
+    listed: &BTreeSet<File>,
+    epoch: Epoch,
+    base: Position,
+) -> impl Iterator<Item = File> {
+    let recorded = listed.iter().copied().filter_map(recorded_epoch).map(|epoch| epoch.number).max();
+    let is_passed = move |rescue: FileId| {
+        let is_replaced = rescue.epoch.number >= base.epoch.number || recorded > Some(rescue.epoch.number);
+        rescue.epoch.number < epoch.number && (rescue > FileId::of(base) || !is_replaced)
+    };
+    listed.iter().copied().filter(move |file| stopped_holders_rescue(*file).is_some_and(is_passed))
+}
+
+/// The epoch whose owner has made a record, if this file shows that.
+fn recorded_epoch(file: File) -> Option<Epoch> {
+    match file {
+        File::Record(at) => Some(at.epoch),
+        File::Epoch(epoch) => Some(epoch),
+        _ => None,
+    }
+}
+
+/// Whether an export gets as far as the folder's end. An owner that has died may have left a batch unrecorded, and a
+/// holder that runs on leaves only an interim rescue.
+pub async fn is_end_exported(io: &impl Io, disk: DiskId, epoch: Epoch, base: Position) -> Result<bool> {
+    let end = find_end(io, &PageCache::new(0), disk, epoch, base, None).await?.view;
+    Ok(match end.position() {
+        position if position == base => true,
+        position if position.is_rescue() => has_holder_stopped(io, &end).await?,
+        position => find_records(io, &end, epoch).await? == Records::Newest(position),
+    })
 }
 
 /// The disk at `counted`, which is the base of the epoch of `end` or one of its positions.

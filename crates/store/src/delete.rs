@@ -1,7 +1,7 @@
 //! What an owner does with a position once it counts: it records it, and deletes what it doesn't need.
 
 use crate::batch;
-use crate::counted::shows_passed_rescue;
+use crate::counted::signs_of_passed_rescues;
 use crate::end::latest_epoch;
 use crate::error::Result;
 use crate::file::{File, Kind};
@@ -55,7 +55,7 @@ pub async fn delete_unneeded(io: &impl Io, epoch: Epoch, counted: &View) -> Resu
 }
 
 /// The same, but it keeps the few small files by which [`has_passed_rescue`](crate::has_passed_rescue) finds a rescue
-/// beyond this base.
+/// that this base may lack.
 pub async fn delete_unneeded_but_rescues(
     io: &impl Io,
     epoch: Epoch,
@@ -89,9 +89,8 @@ pub async fn delete_unneeded_but_rescues(
         File::Begun(other) => is_earlier(other),
         File::Header(position) | File::Record(position) => is_earlier(position.epoch),
     };
-    let is_unneeded = |file: &&File| {
-        !needed.contains(file) && may_go(file) && !base.is_some_and(|base| shows_passed_rescue(**file, epoch, base))
-    };
+    let signs = Vec::from_iter(base.into_iter().flat_map(|base| signs_of_passed_rescues(&listed, epoch, base)));
+    let is_unneeded = |file: &&File| !needed.contains(file) && may_go(file) && !signs.contains(file);
     let [unneeded, left_over] = [&listed, &doomed].map(|all| Vec::from_iter(all.iter().filter(is_unneeded).copied()));
     all(doomed.difference(&listed).filter(|file| needed.contains(file)).map(|file| files.spare(*file))).await?;
     if unneeded.is_empty() && left_over.is_empty() {

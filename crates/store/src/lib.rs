@@ -62,7 +62,7 @@ pub use blocks::within_same_ops;
 pub use changes::changes;
 pub use check::{Report, check, check_in_use, count_unreadable, has_its_files, is_tail_sound};
 pub use codec::Codec;
-pub use counted::{Records, find_records, has_holder_stopped, has_passed_rescue, open_counted};
+pub use counted::{Records, find_records, has_holder_stopped, has_passed_rescue, is_end_exported, open_counted};
 pub use cut::Cut;
 pub use delete::{
     begin_epoch, delete_unneeded, delete_unneeded_but_rescues, record, record_epoch, recorded_by, undo_deletes,

@@ -45,6 +45,13 @@ impl<'a> Glance<'a> {
         self.ask(blockpool_store::has_rescue(&Storage::of(self.array), disk, head.epoch)).await?.ok()
     }
 
+    /// Whether an export is known to have all that the folder has.
+    pub async fn is_exported(&self, disk: DiskId, head: &Head) -> bool {
+        let storage = Storage::of(self.array);
+        head.is_alone
+            || self.ask(blockpool_store::is_end_exported(&storage, disk, head.epoch, head.base)).await == Some(Ok(true))
+    }
+
     /// Of a closed disk's adopted volume.
     pub async fn unchecked_bytes(&self, disk: DiskId, head: &Head) -> Option<u64> {
         Some(self.ask(open_closed(self.array, disk, head)).await?.ok()?.description().unchecked_bytes())

@@ -35,24 +35,78 @@ fn a_write_is_reported_as_logged_only_once_an_export_has_it_and_that_is_at_its_b
     }
 }
 
-#[test]
-fn a_passed_rescue_shows_until_a_record_has_all_of_the_inherited_log() {
+const INHERITED_BLOCKS: u64 = 32 * MIB_BLOCKS;
+
+/// Host 1 has taken a log of several batches over, and has passed a stopped holder's rescue.
+fn pass_rescue() -> (Rig, DiskId) {
     // The array is so slow that the log's batches outlast the wait for a record.
     let mut rig = Rig::new(3, 256 << 20, 100);
     let disk = rig.create();
-    let (client, blocks) = (rig.attach(0, disk), 32 * MIB_BLOCKS);
+    let client = rig.attach(0, disk);
     rig.hang(|it| it.is_write);
-    rig.write(client, 0, blocks);
+    rig.write(client, 0, INHERITED_BLOCKS);
     let old = rig.head(disk);
     rig.start(1, disk);
     let head = rig.run_until(|rig| Some(rig.head(disk)).filter(|head| *head != old));
     // What a holder writes that is stopped while the rename is on its way.
     block_on(rescue(&rig.array, disk, old.epoch, 1, old.base, &Cut::new(0), Settings::default())).unwrap();
     assert!(head.inherits_log);
-
     rig.mend_array();
-    let is_passed = |rig: &Rig| block_on(has_passed_rescue(&rig.array, disk, head.epoch, head.base)).unwrap();
-    assert!(is_passed(&rig));
-    rig.run_until(|rig| (!is_passed(rig)).then_some(()));
-    assert!(is_exported(&rig, disk, blocks - 1));
+    (rig, disk)
+}
+
+fn is_passed(rig: &Rig, disk: DiskId) -> bool {
+    let head = rig.head(disk);
+    head.inherits_log && block_on(has_passed_rescue(&rig.array, disk, head.epoch, head.base)).unwrap()
+}
+
+fn assert_passed_until_exported(rig: &mut Rig, disk: DiskId) {
+    assert!(is_passed(rig, disk), "an export would not wait");
+    rig.run_until(|rig| (!is_passed(rig, disk)).then_some(()));
+    assert!(is_exported(rig, disk, INHERITED_BLOCKS - 1));
+}
+
+#[test]
+fn a_passed_rescue_shows_until_a_record_has_all_of_the_inherited_log() {
+    let (mut rig, disk) = pass_rescue();
+    assert_passed_until_exported(&mut rig, disk);
+}
+
+#[test]
+fn a_passed_rescue_still_shows_if_the_new_owner_dies_amid_the_inherited_log() {
+    let (mut rig, disk) = pass_rescue();
+    let (second, peer) = (rig.head(disk), rig.peer(disk));
+    rig.run_until(|rig| (rig.unlogged_blocks(peer, disk) < INHERITED_BLOCKS).then_some(()));
+    rig.kill(1);
+    let third = rig.run_until(|rig| Some(rig.head(disk)).filter(|head| *head != second));
+    assert!(third.inherits_log && third.base.epoch() == second.epoch);
+    assert_passed_until_exported(&mut rig, disk);
+}
+
+#[test]
+fn a_rescue_that_earlier_owners_have_gone_on_from_holds_no_export_up() {
+    let mut rig = Rig::of(3);
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    rig.write(client, 0, MIB_BLOCKS);
+    rig.faults.etcd_calls_left = Some(0);
+    rig.disconnect(client);
+    let peer = rig.peer(disk);
+    rig.kill(0);
+    rig.leave(peer);
+    rig.run_until(|rig| rig.left.contains(&peer).then_some(()));
+
+    let mut rig = rig.restarted(3);
+    let client = rig.attach(0, disk);
+    assert!(rig.head(disk).base.is_rescue());
+    rig.write(client, MIB_BLOCKS, 1);
+    // The owner dies between a batch and its record, with a further write in its log.
+    let (second, peer) = (rig.head(disk), rig.peer(disk));
+    rig.run_until(|rig| (rig.unlogged_blocks(peer, disk) == 0).then_some(()));
+    rig.hang(|it| it.host == 0);
+    rig.write(client, MIB_BLOCKS + 1, 1);
+    rig.kill(0);
+    let third = rig.run_until(|rig| Some(rig.head(disk)).filter(|head| *head != second));
+    assert!(third.inherits_log && third.base.epoch() == second.epoch);
+    assert!(!is_passed(&rig, disk));
 }
