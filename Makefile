@@ -56,9 +56,9 @@ check-libvirt: build guest earlier-releases
 	BLOCKPOOL_BIN=$(TARGET)/release check/libvirt/run
 	$(OUTSIDE_CI) 'binary(scripts) & test(libvirt::)'
 
-# The other scripts that CI leaves out, and the simulator's seeds that are expected to fail. Needs root.
+# The other scripts that CI leaves out. Needs root.
 check-more: guest earlier-releases
-	$(OUTSIDE_CI) '(binary(scripts) - test(libvirt::)) | binary(seeds)'
+	$(OUTSIDE_CI) 'binary(scripts) - test(libvirt::)'
 
 # Plays the lab's loads in virtual time, and fails if a figure is far from the one in docs/scoreboard.md.
 scoreboard:

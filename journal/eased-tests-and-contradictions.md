@@ -6,7 +6,7 @@ A model listed the tests that had been eased since 0.2.0 (T), the promises that 
 |---|---|---|
 | T1 | `a_flushed_disk_whose_creates_…` skips a reopen | It reopens every disk again, and passes since the fix of [reopen-misses-last-flushes](bugs/reopen-misses-last-flushes.md) |
 | T3 | `a_write_back_that_meets_another_mount_…` carried a folder back | It no longer does. host-logs-into-copy-of-array has the hidden bug |
-| T7, W1, C18 | An export may step back | P7 has its former words. The check excuses no step back. export-steps-back-from-stopped-peer is open |
+| T7, W1, C18 | An export may step back | P7 has its former words. The check excuses no step back. export-steps-back-from-stopped-peer is fixed |
 | T8 | No new VM starts under an old one's name | old-vm-takes-new-token-by-name does that |
 | T10, T11, W7 | A restored etcd need not be refused | P49 demands it again, if the array has noted anything later |
 | T16 | `harm_during_a_power_cut_…` repeats a reopen | It must succeed at once |
@@ -53,11 +53,11 @@ Another model read these at 0bd27b4f, and ran nothing. A third then ran what the
 | T14 | bad-sector-costs-other-blocks | bad-sector-costs-plain-disks-blocks has a plain disk again, with the same assertion. Its volume's writes fail until the power cut. Without that the bad block could be read in 2 runs of 4 |
 | T15 | workers-strand-a-request | Still deleted. many-clones-outgrow-memory reads 528 clones at once, and crowd-of-guests-is-hung-up-on is fixed |
 | T18 | A deleted name may come back | deleted-disk-comes-back still passes an unreadable name that can be deleted again, and `a_clone_that_was_paused_…` expects its warning. `interrupted_commands` was not read |
-| T19 | Three tests were expected to fail | failed-volume-flush-waits-for-etcd is fixed. The drain's test has its former load again, and ends in 27 s, as with longer stays. Its limit is 60 s, since the former 99 stays were 15 s and a drain with no move takes 14. `a_restarted_guest_gets_through_…` is **still expected to fail** |
+| T19 | Three tests were expected to fail | failed-volume-flush-waits-for-etcd is fixed. The drain's test has its former load again, and ends in 27 s, as with longer stays. Its limit is 60 s, since the former 99 stays were 15 s and a drain with no move takes 14. Without `LEAST_STAY` it still fails with "the drain never returns", and so do two of its neighbours. `a_restarted_guest_gets_through_…` is **still expected to fail** |
 | T20 | paused-owner-waits-for-etcd | The script still pauses for 7 s. A pause that outlasts the peer's rescue has a test, and is open: [silent-owner-waits-for-etcd](bugs/silent-owner-waits-for-etcd.md) |
 | T21 | last-hosts-flag-stops-disk | Its scene is still a full array. The one with room is its control, which CI doesn't play. That passed 3 runs of 3, and `a_last_host_that_hangs_…` has the scene in virtual time |
 | T22 | `either_of_the_last_two_hosts_…` | It allows no reopen again, and passes. `hosts_outwait_a_short_outage_…` became `nothing_is_lost_and_every_host_ends_…`, which demands no reopen but **still no closed disk** |
-| T23 | A slow takeover, and a peer beyond its limit | `all_writes_are_answered_before_the_only_peers_copy_…` has the second's former scene and assertion, and passes. The takeover's test is **still eased:** it need end only once the guest stays |
+| T23 | A slow takeover, and a peer beyond its limit | `all_writes_are_answered_before_the_only_peers_copy_…` has the second's former scene and assertion, and passes. The takeover's test begins no takeover until the guest stays, since each attach is given up within its first look. `a_slow_takeover_ends_while_…` has longer stays, and demands a new owner meanwhile |
 | T24 | `truthful_lists` | Still 256 MiB, so it reads no list with full buffers |
 | T25 | No drain on a full array | Still so in host-starts-on-full-ext4, `sessions_end_and_begin_…`, `a_full_array_costs_no_session_…` and `work_on_a_full_array`. P28 promises none. The row's other two names are gone |
 | T26 | `etcd_returns_amid_recover` | **Still eased.** Guests need go on only if `recover` is killed after 3 s. P48 now speaks only of a success without `--abandon-hosts`. The check's P48 was not read |

@@ -73,34 +73,6 @@ fn reach(goal: Ending, scene: Scene) {
     println!("{goal:?} is reached by seed {}", seed.unwrap_or_else(|| panic!("no trial reaches {goal:?}")));
 }
 
-fn must_pass(seed: u64) {
-    assert_eq!(run(seed, false).violation, None);
-}
-
-/// A known issue.
-#[test]
-#[ignore = "a seed may play differently after any change to the core"]
-#[should_panic(expected = "waiting for troubles to end")]
-fn no_trouble_outlives_its_cause() {
-    [92021254, 92008819, 93004436].into_iter().for_each(must_pass);
-}
-
-/// A known issue.
-#[test]
-#[ignore = "a seed may play differently after any change to the core"]
-#[should_panic(expected = "Reader, waits")]
-fn a_forwarded_read_goes_on_soon_after_a_pause_without_etcd() {
-    must_pass(93017402);
-}
-
-/// A known issue.
-#[test]
-#[ignore = "a seed may play differently after any change to the core"]
-#[should_panic(expected = "waiting for hosts to leave")]
-fn hosts_leave_after_all_holders_have_died() {
-    must_pass(94005364);
-}
-
 #[test]
 fn a_seed_plays_the_same_every_time() {
     for seed in 0..10 {

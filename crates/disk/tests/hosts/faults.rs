@@ -19,6 +19,8 @@ pub struct Faults {
     pub slow_link: Option<(usize, Time)>,
     /// etcd carries out this many more calls, and the last of them gets no answer.
     pub etcd_calls_left: Option<usize>,
+    /// A call that gets no answer takes this much longer.
+    pub etcd_timeout: Duration,
     pub is_etcd_full: bool,
     pub without_etcd: Vec<usize>,
     pub unfenceable: Vec<usize>,

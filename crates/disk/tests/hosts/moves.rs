@@ -178,6 +178,18 @@ fn a_restarted_guest_does_not_keep_a_slow_takeover_from_ending() {
     assert_eq!(rig.answered(client), 1);
 }
 
+/// An attach that is given up within its first look begins no takeover. Each of these outlasts that look.
+#[test]
+fn a_slow_takeover_ends_while_its_guest_is_still_being_restarted() {
+    let mut rig = Rig::with_memory(&[64 << 20; 6]);
+    let disk = rig.create_plain();
+    fill(&mut rig, 0, disk, 10);
+    rig.array_latency = Duration::from_secs(5);
+    let before = rig.head(disk).owner();
+    assert_eq!(hop(&mut rig, disk, 4, 1, 6000), 0);
+    assert_ne!(rig.head(disk).owner(), before);
+}
+
 #[test]
 fn a_long_log_that_cannot_be_logged_does_not_stop_its_new_hosts_other_writers() {
     let mut rig = Rig::with_memory(&[256 << 20, 64 << 20, 256 << 20]);

@@ -220,7 +220,8 @@ impl Rig {
             Output::Array { tag, op } => self.call_array(host, tag, Call::Home(op)),
             Output::Etcd { tag, op } => {
                 let reply = self.call_etcd(host, op);
-                self.give(host, self.now + ETCD_LATENCY, move |disks| disks.handle_etcd(tag, reply));
+                let waited = if let EtcdReply::Unknown = reply { self.faults.etcd_timeout } else { Duration::ZERO };
+                self.give(host, self.now + ETCD_LATENCY + waited, move |disks| disks.handle_etcd(tag, reply));
             }
             Output::Fetch { tag, fingerprints } => {
                 self.give(host, self.now, move |disks| disks.handle_found(tag, vec![None; fingerprints.len()]));

@@ -58,3 +58,27 @@ fn a_batch_that_keeps_failing_leaves_few_copies() {
     rig.mend_array();
     rig.command(0, disk, Command::Drain).unwrap();
 }
+
+#[test]
+fn no_trouble_outlives_a_reader_that_came_with_an_old_head() {
+    let mut rig = Rig::of(4);
+    let disk = rig.create();
+    let closed = rig.etcd[&disk].clone();
+    let client = rig.attach(0, disk);
+    rig.write(client, 0, 4);
+    rig.disconnect(client);
+    rig.run_until(|rig| rig.is_closed(disk).then_some(()));
+    rig.run(5);
+
+    // Its handshake has read the head before all that, and the files of that base are gone.
+    let host = (0..4).find(|host| rig.hosts[*host].as_ref().unwrap().disks().is_empty()).unwrap();
+    let newest = rig.etcd.insert(disk, closed).unwrap();
+    let reader = rig.connect(host, disk, None);
+    rig.etcd.insert(disk, newest);
+    rig.submit(reader, crate::guests::read_of(0, 1));
+    let trouble = |rig: &Rig| rig.hosts[host].as_ref().unwrap().disks().into_iter().find_map(|disk| disk.trouble);
+    rig.run_until(|rig| trouble(rig).map(drop));
+    rig.disconnect(reader);
+    rig.run(20);
+    assert_eq!(trouble(&rig), None);
+}
