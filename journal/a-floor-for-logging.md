@@ -79,7 +79,30 @@ The awaited hosts' share and the weight of urgent writers were not switched off 
   The p99 wait goes from 6.8 to 8.5 s in `workday`, and from 10.6 to 16.5 s in `morning-few-ops`. Option 9 costs much less, but misses the 10 s.
   A slower return after *repeated* queues might give both, and was not tried.
 - **A lone heavy writer is a little late when its path begins to jitter.** The next section has the causes. Its test is expected to fail.
-- Only the four rows above and the three paths were played. Sites of several cells were not.
+- Sites of several cells were not played.
+
+## The whole scoreboard, against 413b4366
+
+**The aim that no row's oldest write gets older is missed.** These figures include the other changes since 413b4366, and nobody has told their shares apart.
+One is that a write now counts as unlogged until its record is written. The wider batches of the next section are not the cause in the five rows that were also played without them, which are all of these but `login`.
+
+| Row | Oldest unlogged write, s | p99 wait, s | Read p99, ms | Write p99, ms |
+|---|--:|--:|--:|--:|
+| `stream` | **15.0 to 26.2** | 113 to 128 | | 220 to 340 |
+| `burst-wide` | **20.7 to 28.3** | 1.26 to 2.21 | 24 to 145 | 471 to 291 |
+| `login` | **29.1 to 34.0** | 42.9 to 55.8 | 17 to 29 | 395 to 502 |
+| `morning-few-ops` | **32.0 to 34.5** | 10.6 to 18.4 | 30 to 36 | 61 to 109 |
+| `workday` | **19.6 to 20.7** | 6.80 to 9.56 | 1180 to 1196 | 692 to 709 |
+| `burst` | 17.0 to 15.2 | 1.32 to 2.06 | 23 to 82 | 245 to 232 |
+
+The oldest write is also older in `write-burst` (5.49 to 5.86 s), `moves` (10.5 to 10.8), `head-rollout` (5.09 to 5.14) and `head-restart` (6.17 to 6.19).
+It is younger in every storm row, such as `storm-cold` (15.1 to 11.2), and in `rush` (22.7 to 16.3). These figures are over a quarter worse too:
+
+- The median waits of `workday`, `burst` and `burst-wide` rose by 31 to 76%, and the warm median of `morning-few-ops` by 36%.
+- The longest stall doubled in `storm-small`. It rose by 29 to 56% in `storm-restart`, `head-restart`, `patch` and `morning-few-ops`.
+- `hot-blocks` has twice the write ops, and `moves` twice the read-backs. Flushes and other writes rose by about 30% in `moves`, `persistent` and `updated`.
+- `burst-wide` has 27% more messages, and the busiest driver of `rush` is 29% busier.
+- `storm-cold` and `storm-restart` read 34% and 26% more again, and the reads of disks' own blocks in `morning-few-ops` went from 115 to 213.
 
 ## A lone heavy writer
 
