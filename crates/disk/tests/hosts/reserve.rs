@@ -152,3 +152,27 @@ fn an_adopted_volume_gets_its_fingerprints_on_a_full_array_and_is_written_back()
     rig.run(60);
     assert_eq!(rig.unlogged_blocks(0, disk), 0);
 }
+
+/// Together the cleaners' copies are several times the reserve.
+#[test]
+fn disks_that_are_all_asked_for_room_dont_take_it_from_each_other() {
+    for is_path_lost in [false, true] {
+        let mut rig = Rig::new(3, 512 << 20, 20_000);
+        rig.array.set_reserve(8, 1 << 20);
+        rig.array_latency = Duration::from_millis(20);
+        let disks = [(); 12].map(|()| rig.create());
+        let clients = disks.map(|disk| rig.attach(0, disk));
+        rig.hang(move |it| is_path_lost && it.host == 0);
+        for _ in 0..4 {
+            clients.iter().for_each(|client| _ = rig.write(*client, 0, 2 * MIB_BLOCKS));
+            rig.run(10);
+        }
+        let used = rig.array.used_bytes();
+        rig.array.set_capacity(Some(used));
+        disks.iter().for_each(|disk| _ = rig.begin(0, *disk, Command::MakeRoom));
+        rig.run(30);
+        assert_ne!(reserve(&rig, ReserveOp::Look).bytes, 0, "nothing is left for a rescue");
+        assert!(rig.array.used_bytes() < used / 3, "{} of {used} bytes are left", rig.array.used_bytes());
+        clients.iter().for_each(|client| rig.assert_written(*client, 0, 2 * MIB_BLOCKS));
+    }
+}
