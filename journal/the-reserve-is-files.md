@@ -24,7 +24,11 @@ Files hold the room. Work that frees room or saves a last copy deletes one whene
 The figures in the table are computed, not measured.
 
 **The first version let every batch run into the full array.** That ended the six issues, but one guest that overwrote 8 MiB then took an array of 128 MiB to its last byte before its cleaner began, and two scripts of lost paths failed.
-So a batch that seems not to fit now lets its own disk's cleaner go first. Once that has ended or failed, the batch is tried whatever the figure says.
+So a batch that seems not to fit now lets its own disk's cleaner go first.
+
+**The second version tried the batch once that cleaning had ended or failed, whatever the figure said.** A batch that couldn't fit then left a part of itself in the room of each file that another disk's cleaner spent.
+On six hosts, twelve disks with 72 MiB of live data filled an array of 200 MiB within seconds, and it was still full after two minutes. Now such a batch waits.
+A disk with garbage also begins to clean while as much is free as the reserve holds, since its copies may take half of both. On a nearly full array each host looks at the reserve every second.
 
 `statvfs` is a hint in three more places: it sizes a round of cleaning or write-back, it says when the reserve grows, and it keeps a refill from starting that can't end.
 A home volume gives the same error when it is gone or read-only as when it is full, so its refusal spends a file only if the hint agrees.
@@ -32,5 +36,5 @@ A home volume gives the same error when it is gone or read-only as when it is fu
 ## What is left
 
 - Under a quota that `statvfs` doesn't show, the reserve stays at 4 MiB.
-- Batches of live data now run into a full array, where they used to stop before it. Commands that make files, such as `disk create` and `disk snapshot`, then wait or fail until there is room.
+- Batches of live data now leave only 256 KiB free, where they used to leave a sixteenth of the array. Commands that make files, such as `disk create` and `disk snapshot`, then wait or fail until there is room.
 - The stand-in array has no reserve.

@@ -132,11 +132,26 @@ fn a_disk_that_has_garbage_cleans_before_it_fills_the_array() {
         rig.write(client, 0, 8 * MIB_BLOCKS);
         let drain = rig.begin(0, disk, Command::Drain);
         let drained = rig.run_until(|rig| {
-            assert!(rig.array.used_bytes() < 118 << 20, "other disks find the array full");
+            assert!(rig.array.used_bytes() < 110 << 20, "other disks find the array full");
             rig.finished.remove(&drain)
         });
         drained.unwrap();
     }
+}
+
+#[test]
+fn a_batch_that_cannot_fit_leaves_the_last_room_to_others() {
+    let mut rig = Rig::of(3);
+    let (large, small) = (rig.create(), rig.create());
+    let (flood, trickle) = (rig.attach(0, large), rig.attach(1, small));
+    let used = rig.array.used_bytes();
+    rig.array.set_capacity(Some(used + (2 << 20)));
+    rig.write(flood, 0, 4 * MIB_BLOCKS);
+    rig.run(30);
+    assert!(rig.array.used_bytes() < used + (1 << 20), "a part of the batch has taken the room");
+    rig.write(trickle, 0, 1);
+    rig.run(10);
+    assert_eq!(rig.unlogged_blocks(1, small), 0);
 }
 
 #[test]
