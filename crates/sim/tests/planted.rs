@@ -3,19 +3,25 @@
 
 use blockpool_disk::planted::{Bug, plant};
 use blockpool_sim::planted::{all, hunt};
-use blockpool_sim::{Verdict, run, search};
+use blockpool_sim::{Findings, Verdict, run, search};
 use std::collections::BTreeSet;
 
 /// A hunt ends at its first find, which for most bugs is within a few trials.
 const SEEDS: u64 = 10_000;
+/// Each hunts one bug at a time. `make gate` waits for this test.
+const THREADS: usize = 6;
 
 /// A find counts only if the real code passes its seed. So the harm is the bug's, and the tests would fail if the real
 /// code had that bug.
 #[test]
 fn every_planted_bug_is_found() {
     let (mut missed, mut finds) = (Vec::new(), BTreeSet::new());
-    for bug in all() {
-        let violations = hunt(bug, 0..SEEDS, 1, 1).violations;
+    let share = |first| Vec::from_iter(all().skip(first).step_by(THREADS).map(|bug| (bug, hunt(bug, 0..SEEDS, 1, 1))));
+    let hunts = std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..THREADS).map(|first| scope.spawn(move || share(first))));
+        Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()))
+    });
+    for (bug, Findings { violations, .. }) in hunts {
         missed.extend(violations.is_empty().then_some(bug));
         finds.extend(violations.into_keys());
     }

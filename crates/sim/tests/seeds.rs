@@ -3,7 +3,7 @@
 use blockpool_sim::scale::{Trouble, measure};
 use blockpool_sim::{Ending, Scene, run, run_towards, search};
 
-const THREADS: usize = 2;
+const THREADS: usize = 4;
 
 /// Everything that a trial counts, and that should be common.
 const REACHED: &[&str] = &[
