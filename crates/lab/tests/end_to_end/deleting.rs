@@ -184,6 +184,13 @@ fn a_disk_whose_folder_is_lost_old_or_damaged_is_deleted() {
         copy_array_folder(&folder, &backup);
         cluster.write(0, name, 0, &[7; 4096]);
         cluster.ok("drain");
+        let hides_snapshots = (harm, layout) == ("damaged", "--layered");
+        // A host that remembers the disk could still tell that it has none.
+        for host in (0..3).filter(|_| hides_snapshots).map(Node::Host) {
+            cluster.terminate(host).unwrap();
+            cluster.start(host).unwrap();
+            cluster.wait_for_all_hosts().unwrap();
+        }
         match harm {
             "damaged" => cluster.files_of(name, "").iter().for_each(|file| fs::write(file, "junk").unwrap()),
             _ => fs::remove_dir_all(&folder).unwrap(),
@@ -192,7 +199,7 @@ fn a_disk_whose_folder_is_lost_old_or_damaged_is_deleted() {
             fs::rename(backup, &folder).unwrap();
         }
         let mut delete = format!("disk delete {name}");
-        if (harm, layout) == ("damaged", "--layered") {
+        if hides_snapshots {
             assert!(cluster.fails(&delete).contains("can't tell whether disk damaged--layered has snapshots"));
             delete += " --force";
         }
