@@ -37,7 +37,7 @@ pub const NOT_STOPPED: &[&str] = &[
     "image warm",
     // These change the cluster only as `disk attach`, `detach` and `handover` do, and need libvirt.
     "libvirt plug", "libvirt hook", "libvirt watch", "libvirt retry", "libvirt confirm-save",
-    "libvirt await-vm",
+    "libvirt await-vm", "libvirt watch-older",
     // This changes it only as `disk resize` does, and needs libvirt.
     "libvirt resize",
     // These need machines of their own, on which `end_to_end/guide/setting_up.rs` stops the first two.
