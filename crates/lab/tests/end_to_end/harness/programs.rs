@@ -108,6 +108,14 @@ impl Background {
         rustix::process::kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
 
+    /// Returns once the main thread has taken the signal. Until then the program's other threads run on.
+    pub fn pause(&self) {
+        self.signal(Signal::STOP);
+        let process = procfs::process::Process::new(self.child.id().cast_signed()).unwrap();
+        // A main thread that waits for the mount takes it on its return.
+        super::wait_until("the program has stopped", || matches!(process.stat().unwrap().state, 'T' | 'D'));
+    }
+
     /// Kills a program that was started as a process group of its own, and all that it has started.
     pub fn kill_group(self) {
         rustix::process::kill_process_group(Pid::from_child(&self.child), Signal::KILL).unwrap();

@@ -78,13 +78,14 @@ fn pause_a_clone(layout: &str, found_later: &str) {
     cluster.import("golden", &image);
     let held = Held::at(&cluster, &format!("disk clone vm --from golden {layout}"), "create .blockpool/bins/", 0);
     assert!(!keys(&cluster, "/blockpool/names/vm").is_empty());
-    held.run.signal(Signal::STOP);
+    held.run.pause();
     let mut clone = held.resume();
     stop_site(&cluster);
 
     // The old etcd lives on, and still tells the command that its claim stands.
     let spare = SpareEtcd::start(&cluster);
-    assert!(cluster.ok(&spare.command("recover")).contains("images: 1, disks: 0."));
+    let said = cluster.ok(&spare.command("recover"));
+    assert!(said.contains("images: 1, disks: 0."), "{said}");
     let golden = cluster.volumes_dir().join("golden");
     fs::copy(&golden, cluster.volumes_dir().join("vm")).unwrap();
     cluster.ok(&spare.command("image adopt vm"));
