@@ -112,8 +112,7 @@ impl Background {
     pub fn pause(&self) {
         self.signal(Signal::STOP);
         let process = procfs::process::Process::new(self.child.id().cast_signed()).unwrap();
-        // A main thread that waits for the mount takes it on its return.
-        super::wait_until("the program has stopped", || matches!(process.stat().unwrap().state, 'T' | 'D'));
+        wait_until("the program has stopped", || process.stat().unwrap().state == 'T');
     }
 
     /// Kills a program that was started as a process group of its own, and all that it has started.
