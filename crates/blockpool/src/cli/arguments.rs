@@ -110,11 +110,11 @@ pub enum Command {
     ///
     /// The package's hook attaches, hands over and detaches them as the VMs start, migrate and stop.
     #[command(subcommand)]
-    Libvirt(crate::libvirt::Command),
+    Libvirt(blockpool_connectors::libvirt::Command),
     /// Make and revoke the cluster's certificates
     /// What Proxmox VE's storage plug-in calls
     #[command(subcommand, hide = true)]
-    Proxmox(crate::proxmox::Command),
+    Proxmox(blockpool_connectors::proxmox::Command),
     /// Make, list and revoke certificates
     #[command(subcommand)]
     Ca(super::certificates::CaCommand),
@@ -235,14 +235,14 @@ pub enum ImageCommand {
         /// For a file whose name doesn't tell: raw, qcow2, vmdk, vhdx, vhd or vdi, with .gz, .xz, .zst or .bz2 added if
         /// that is compressed
         #[arg(long, conflicts_with = "as_is")]
-        format: Option<crate::commands::Packing>,
+        format: Option<blockpool_admin::Packing>,
         /// Refuse unless the disk has exactly this size, such as 40G. A raw disk from a pipe, compressed or not, needs
         /// this or --sha256
-        #[arg(long, value_parser = crate::commands::parse_size)]
+        #[arg(long, value_parser = blockpool_admin::parse_size)]
         size: Option<u64>,
         /// Refuse unless the file, before any unpacking, has this checksum
         #[arg(long, value_name = "HEX")]
-        sha256: Option<crate::commands::Sha256>,
+        sha256: Option<blockpool_admin::Sha256>,
         #[command(flatten)]
         reuse: ReuseName,
         /// Neither unpack nor refuse what looks like another format. Clients will see these very bytes
@@ -493,7 +493,7 @@ pub enum DiskCommand {
         /// The new disk's name, and its volume's
         name: String,
         /// Such as 40G. As in qemu-img, K, M, G and T are powers of 1024, and it is rounded up to whole sectors
-        #[arg(long, value_parser = crate::commands::parse_size)]
+        #[arg(long, value_parser = blockpool_admin::parse_size)]
         size: u64,
         #[command(flatten)]
         layout: LayoutChoice,
@@ -625,7 +625,7 @@ pub enum DiskCommand {
         /// The disk's name
         name: String,
         /// The new size, such as 80G. It is rounded up to whole sectors
-        #[arg(long, value_parser = crate::commands::parse_size)]
+        #[arg(long, value_parser = blockpool_admin::parse_size)]
         size: u64,
         /// Then hang up on the disk's writer, so that it connects again and learns the size
         // Lets QEMU's `block_resize` work with no restart. Off, since a client without `reconnect-delay` gets errors. Use

@@ -2,8 +2,8 @@
 
 use super::arguments::{AttachArguments, AttachTarget, AttachmentCommand};
 use super::print;
-use crate::commands::{AttachMode, AttachOptions, Handover, Operator};
 use anyhow::{Context, Result, bail, ensure};
+use blockpool_admin::{AttachMode, AttachOptions, Handover, Operator};
 use blockpool_config::Config;
 use futures::stream::{self, Stream, StreamExt};
 use rustix::process::{Pid, Signal, kill_process};
@@ -74,7 +74,7 @@ async fn attach(operator: &Operator, config: &Config, config_path: &Path, argume
     let options = AttachOptions { name: name.clone(), mode, multi_conn, ..options_for(&target, config)? };
     let attached = operator.attach(&target.disk, options).await?;
     if let Some(name) = &name {
-        crate::libvirt::expect_vm(config_path, &attached.host, &target.disk, name, attached.token)?;
+        blockpool_connectors::libvirt::expect_vm(config_path, &attached.host, &target.disk, name, attached.token)?;
     }
     if !if json { print::json(&attached) } else { print::text(&attached.uri) } {
         bail!("disk {} is attached as {}, but its URI can't be printed", target.disk, attached.token);

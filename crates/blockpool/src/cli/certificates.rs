@@ -1,8 +1,8 @@
 //! `blockpool ca`: its grammar, and what each command calls and prints.
 
 use super::print;
-use crate::commands::{CertificateRow, Operator};
 use anyhow::{Context, Result, ensure};
+use blockpool_admin::{CertificateRow, Operator};
 use blockpool_cluster::tls::{self, Authority, PUBLIC, Serial, write_file};
 use blockpool_config::Config;
 use clap::{Args, Subcommand, ValueEnum};

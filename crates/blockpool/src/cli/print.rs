@@ -1,6 +1,6 @@
 //! Tables, figures and errors, as people read them.
 
-use crate::commands::{AttachmentRow, AttachmentState, DiskRow, ImageRow, Layout, throttle_words};
+use blockpool_admin::{AttachmentRow, AttachmentState, DiskRow, ImageRow, Layout, throttle_words};
 use bytesize::ByteSize;
 use clap::error::ErrorKind;
 use comfy_table::{Table, presets};

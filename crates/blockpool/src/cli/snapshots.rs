@@ -1,8 +1,8 @@
 //! The commands for a disk's snapshots. Their doc comments are the help text and the manual.
 
 use super::{forced, print};
-use crate::commands::{Operator, SnapshotRow};
 use anyhow::Result;
+use blockpool_admin::{Operator, SnapshotRow};
 use clap::Subcommand;
 use std::time::{Duration, UNIX_EPOCH};
 

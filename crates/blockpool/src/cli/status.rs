@@ -1,8 +1,8 @@
 //! `blockpool status`, once or live.
 
 use super::print::{self, CLEAR_SCREEN, REFRESH, bytes, seconds};
-use crate::commands::{HostRow, HostState, Operator, Severity, Status, Totals};
 use anyhow::Result;
+use blockpool_admin::{HostRow, HostState, Operator, Severity, Status, Totals};
 use blockpool_cluster::etcd::EtcdError;
 use blockpool_cluster::links::Reads;
 use blockpool_config::Config;

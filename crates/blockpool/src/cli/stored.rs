@@ -1,8 +1,8 @@
 //! The commands that read a disk from its folder. Their doc comments are the help text and the manual.
 
 use super::print;
-use crate::commands::{Bars, FromFolder, Moment, Operator, Source, Tolerance, check_disks, export_disk};
 use anyhow::{Result, ensure};
+use blockpool_admin::{Bars, FromFolder, Moment, Operator, Source, Tolerance, check_disks, export_disk};
 use blockpool_block::VolumeId;
 use blockpool_config::Config;
 use clap::{Args, Subcommand};

@@ -1,8 +1,8 @@
 //! `blockpool top`.
 
 use super::print::{self, CLEAR_SCREEN, REFRESH, bytes};
-use crate::commands::{DiskLoad, HostLoad, Load, Operator, Rate, Top};
 use anyhow::Result;
+use blockpool_admin::{DiskLoad, HostLoad, Load, Operator, Rate, Top};
 use clap::{Args, ValueEnum};
 use std::io::IsTerminal;
 

@@ -1,8 +1,8 @@
 //! `blockpool upgrade status`.
 
 use super::print;
-use crate::commands::{HostRelease, UpgradeStatus, upgrade_status};
 use anyhow::Result;
+use blockpool_admin::{HostRelease, UpgradeStatus, upgrade_status};
 use blockpool_config::Config;
 
 pub async fn run(config: &Config, json: bool) -> Result<()> {

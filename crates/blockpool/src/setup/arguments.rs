@@ -82,7 +82,7 @@ pub struct HostOptions {
     #[arg(long, value_name = "DIR", default_value = USUAL_ARRAY)]
     pub array: PathBuf,
     /// For all that the daemon holds [default: a quarter of the machine's, and at most 8GiB]
-    #[arg(long, value_name = "SIZE", value_parser = crate::commands::parse_size)]
+    #[arg(long, value_name = "SIZE", value_parser = blockpool_admin::parse_size)]
     pub memory: Option<u64>,
     /// The host's name [default: the machine's]
     #[arg(long)]

@@ -1,8 +1,8 @@
 //! What a machine needs in order to join. It lies sealed on the array, and a token opens it.
 
 use super::arguments::USUAL_ARRAY;
-use crate::commands::Operator;
 use anyhow::{Context, Result};
+use blockpool_admin::Operator;
 use blockpool_array::{ArrayConfig, FenceConfig};
 use blockpool_cluster::tls::{Authority, Secret, Vault};
 use blockpool_config::{Config, RedoConfig};

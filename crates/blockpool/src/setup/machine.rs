@@ -81,7 +81,7 @@ impl Machine {
             "other hosts can't reach {address}; give this machine's address on their network with --address"
         );
         Config::parse(&config.to_toml()).map_err(|why| anyhow!(why))?;
-        crate::commands::check_holder(&config.host()?.name)?;
+        blockpool_admin::check_holder(&config.host()?.name)?;
         blockpool_daemon::check_memory(config.host()?.memory)?;
         let ports = [config.host()?.listen, self.managed.client_port(), self.managed.peer_port()];
         for port in ports.into_iter().chain(config.host()?.metrics_listen) {

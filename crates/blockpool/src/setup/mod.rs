@@ -14,9 +14,9 @@ mod services;
 pub use arguments::Command;
 pub use invitation::authority;
 
-use crate::commands::Consent;
 use anyhow::{Result, ensure};
 use arguments::EtcdCommand;
+use blockpool_admin::Consent;
 use blockpool_config::{Config, DEFAULT_PATH};
 use std::path::Path;
 

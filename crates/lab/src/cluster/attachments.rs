@@ -2,7 +2,7 @@
 
 use super::{Lab, Node};
 use anyhow::{Context, Result};
-use blockpool::commands::Attached;
+use blockpool_admin::Attached;
 use blockpool_block::Token;
 
 impl Lab {

@@ -2,7 +2,7 @@
 
 use super::{Attached, Lab, Node};
 use anyhow::{Context, Result, ensure};
-use blockpool::commands::{AttachMode, AttachOptions, Handover, Operator};
+use blockpool_admin::{AttachMode, AttachOptions, Handover, Operator};
 use blockpool_block::Token;
 use blockpool_config::Config;
 use serde::Deserialize;

@@ -21,7 +21,7 @@ mod ports;
 mod process;
 mod spec;
 
-pub use blockpool::commands::Attached;
+pub use blockpool_admin::Attached;
 pub use boots::move_writers_to_earlier_boot;
 pub use disks::folder_of;
 pub use manager::{Arrival, Manager, export_name};

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use blockpool::commands::Layout;
+use blockpool_admin::Layout;
 use blockpool_workload::plan;
 
 use super::progress::spinner;

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use blockpool::commands::{CloneSource, Companions, Content, Layout, Operator};
+use blockpool_admin::{CloneSource, Companions, Content, Layout, Operator};
 use blockpool_array::ArrayConfig;
 use blockpool_block::{BlockRange, DiskId};
 use blockpool_config::Config;

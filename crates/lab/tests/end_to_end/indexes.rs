@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, MIB, Run, assert_same, nbd, random_bytes, tool, wait_until};
 use crate::in_and_out::{array_bytes, on_array};
-use blockpool::commands::{Companions, Content, Indexing, Operator};
+use blockpool_admin::{Companions, Content, Indexing, Operator};
 use blockpool_block::{Volume, VolumeId};
 use blockpool_lab::cluster::{ArraySpec, Backend};
 use blockpool_pool::boot_trace::{self, Boot, Step};

@@ -97,7 +97,7 @@ async fn a_lost_certificate_is_revoked_by_its_copy_and_none_that_is_in_use() {
     assert!(!is_answered(&cluster, 0, &lost).await && is_answered(&cluster, 0, &kept).await);
     // A command checks the hosts that it calls against the list too.
     let etcd = Etcd::connect(&config(&cluster, 0).etcd.urls().unwrap(), &kept).await.unwrap();
-    blockpool::commands::Operator::with_etcd(&config(&cluster, 0), etcd, kept.clone()).await.unwrap();
+    blockpool_admin::Operator::with_etcd(&config(&cluster, 0), etcd, kept.clone()).await.unwrap();
     assert!(kept.gate.revoked().contains(&lost.serial().unwrap()));
 
     for (whose, words) in [

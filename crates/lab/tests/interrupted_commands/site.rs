@@ -5,7 +5,7 @@ use crate::inventory::{Inventory, paths_under};
 use crate::relay;
 use crate::state::SIZE_BYTES;
 use anyhow::{Context, Result, anyhow, ensure};
-use blockpool::commands::{Attached, Companions, Content, Indexing, Operator};
+use blockpool_admin::{Attached, Companions, Content, Indexing, Operator};
 use blockpool_array::ArrayConfig;
 use blockpool_config::Config;
 use blockpool_lab::array::{Loss, Lost};

@@ -107,9 +107,8 @@ fn every_quoted_command_fits_the_grammar() {
         quotations.extend(code.map(|code| (code.place, code.text)));
     }
     // The alerts, the comments of the configuration and the unit, and the advice in the program's own messages.
-    for file in
-        [files("packaging", ""), files("crates/blockpool/src", ".rs"), files("crates/array/src", ".rs")].concat()
-    {
+    let sources = ["admin", "array", "blockpool", "connectors"].map(|name| files(&format!("crates/{name}/src"), ".rs"));
+    for file in [files("packaging", ""), sources.concat()].concat() {
         let text = std::fs::read_to_string(repository().join(&file)).unwrap();
         for (start, _) in text.match_indices("`blockpool ") {
             let quotation = text[start + 1..].split('`').next().unwrap();

@@ -1,0 +1,251 @@
+//! Tells a disk's head what its VM's manager knows: that the guest runs, is saved, or has never run.
+
+use crate::attachments::in_use::{ANSWER_TO_DISCARD_WITHIN, InUse};
+use crate::{Event, Operator};
+use anyhow::{Result, bail, ensure};
+use blockpool_block::{AttachmentChange, DiskId, Standing, Token};
+use blockpool_cluster::etcd::{Named, Versions};
+use blockpool_cluster::pins::{Pin, is_plain, pinned_disk, version_of};
+use blockpool_disk::{Command, CommandError, Head, MarkChange, Tenure, VmMarks};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+use tokio::time::{sleep, timeout};
+
+/// A handover takes about 0.3 s. One that is later is waited for by repeating the call.
+const HANDOVER_WITHIN: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(50);
+/// A takeover from a silent owner takes a few seconds. A full array must not keep a VM from being restored.
+const FLUSH_WITHIN: Duration = Duration::from_secs(10);
+
+/// How a VM leaves a disk that is not to be reset now. By default no saved memory can be resumed afterwards.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parting {
+    /// Takes the place of the VM's token. Only memory that names it can be resumed.
+    pub last_writer: Option<Token>,
+    pub marks: MarkChange,
+    /// The manager doesn't know. A disk with auto-reset then counts as saved, since its VM's next boot resets it anyway.
+    pub may_be_saved: bool,
+    /// The guest has run, so no earlier save is given back, even if the disk shows no write.
+    #[serde(default)]
+    pub ends_reservation: bool,
+    /// The disk may count as saved, but no saved memory needs the read-only disks whose versions etcd has.
+    #[serde(default)]
+    pub drops_versions: bool,
+}
+
+impl Parting {
+    /// Undoes an attach to this head, if the guest has never had the disk.
+    pub fn back_to(Head { attachments, marks, .. }: &Head, is_overlaid: bool) -> Parting {
+        let VmMarks { used, saved, overlaid, .. } = *marks;
+        Parting {
+            last_writer: attachments.last_writer.filter(|last| attachments.standing(*last) == Standing::Revoked),
+            marks: MarkChange {
+                used: Some(used),
+                saved: Some(saved),
+                overlaid: Some(overlaid || is_overlaid),
+                ..MarkChange::NONE
+            },
+            ..Parting::default()
+        }
+    }
+}
+
+impl Operator {
+    /// Detaches the token. The rest is left out if another has had the disk since, so this may be late or repeated.
+    pub async fn part(&self, disk: &str, token: Token, parting: Parting) -> Result<()> {
+        if parting.ends_reservation {
+            self.end_reservation(disk, token).await?;
+        }
+        let began = Instant::now();
+        while parting.marks.saved == Some(true)
+            && self.attachments_of(disk).await?.standing(token) == Standing::Incoming
+        {
+            ensure!(began.elapsed() < HANDOVER_WITHIN, "the saved VM's migration has yet to hand disk {disk} over");
+            sleep(POLL).await;
+        }
+        if parting.drops_versions && self.attachments_of(disk).await?.last_writer == Some(token) {
+            self.etcd.forget_versions_at_save(self.disk(disk).await?.id).await?;
+        }
+        self.change_by_head(disk, |head| {
+            let saved = parting.marks.saved.or((parting.may_be_saved && head.switches.auto_reset).then_some(true));
+            // A reserved token becomes the last writer in this very rename, if it has written.
+            let is_last = [head.attachments.last_writer, head.reserved()].contains(&Some(token));
+            let change = match parting.last_writer {
+                Some(memory) => AttachmentChange::Save { token, memory },
+                None => AttachmentChange::Retire(token),
+            };
+            Ok((change, if is_last { MarkChange { saved, ..parting.marks } } else { MarkChange::NONE }))
+        })
+        .await
+    }
+
+    /// Gives a head that shows the writes of an earlier restore whose host has fallen silent, with its token left as it is.
+    /// The next restore then inherits no writes either, which a rescue file couldn't tell from its own (A2).
+    pub async fn flush_before_restore(&self, disk: &str) -> Result<Head> {
+        let record = self.disk(disk).await?;
+        _ = timeout(FLUSH_WITHIN, self.order(&record, Command::Flush)).await;
+        self.head(&record).await
+    }
+
+    /// The guest of a restore is about to run. Its save is used up at once only if its disks wouldn't show a write.
+    pub async fn confirm_restore(&self, disk: &str, token: Token, writes_elsewhere: bool) -> Result<()> {
+        let mut head = self.head_of(disk).await?;
+        if writes_elsewhere || head.reserved().is_none() {
+            head = self.follow(disk, Event::GuestHasRun(token)).await?.head;
+        }
+        let is_current = head.attachments.standing(token) == Standing::Current;
+        ensure!(is_current, "disk {disk} has been taken from this VM during its restore");
+        Ok(())
+    }
+
+    /// Uses up any save that the token's VM came from, or that its start has reset. It does nothing unless that is current.
+    pub async fn end_reservation(&self, disk: &str, token: Token) -> Result<()> {
+        self.follow(disk, Event::GuestHasRun(token)).await.map(drop)
+    }
+
+    /// Gives the current token if that is `DISK@NAME` on this host, and notes that a VM uses it.
+    pub async fn take_on_for_vm(&self, disk: &str, host: &str, name: &str) -> Result<Option<Token>> {
+        let export = (self.id_of_host(host).await?, name.parse().ok());
+        let current = self.attachments_of(disk).await?.current.filter(|it| (it.host, it.name) == export);
+        if let Some(current) = current {
+            self.mark_as_used(disk, current.token).await?;
+        }
+        Ok(current.map(|current| current.token))
+    }
+
+    pub async fn mark_as_used(&self, disk: &str, token: Token) -> Result<()> {
+        self.mark(disk, token, MarkChange { used: Some(true), saved: Some(false), ..MarkChange::NONE }).await
+    }
+
+    /// The token's VM writes to the disk itself, as after an overlay was committed.
+    pub async fn uncover(&self, disk: &str, token: Token) -> Result<()> {
+        if self.head_of(disk).await?.marks.overlaid {
+            self.mark(disk, token, MarkChange { overlaid: Some(false), ..MarkChange::NONE }).await?;
+        }
+        Ok(())
+    }
+
+    /// Does nothing unless the token is the current one.
+    pub async fn mark(&self, disk: &str, token: Token, marks: MarkChange) -> Result<()> {
+        // The disk never had this token, so only the marks change (A6).
+        let nothing = AttachmentChange::Detach(Token(rand::random()));
+        self.change_by_head(disk, |head| {
+            Ok((nothing, if head.attachments.standing(token) == Standing::Current { marks } else { MarkChange::NONE }))
+        })
+        .await
+    }
+
+    /// One version of all that a VM reads by these plain names. Its parts are noted with each of the VM's own disks.
+    /// A name whose content the VM has an `outdated` view of gets a version that it will never have.
+    pub async fn version_for_save(&self, own: &[&str], names: &BTreeSet<&str>, outdated: Vec<String>) -> Result<u64> {
+        let mut versions = self.versions_of(names).await?;
+        versions.extend(outdated.into_iter().map(|name| (name, rand::random())));
+        for disk in own {
+            if let Ok(record) = self.disk(disk).await {
+                // A full etcd must not keep the restore from noticing a change.
+                _ = self.etcd.note_versions_at_save(record.id, &versions).await;
+            }
+        }
+        Ok(sum(versions))
+    }
+
+    /// For a save that couldn't reach etcd. It does nothing if another has had the disk since.
+    pub async fn note_late_versions(&self, disk: &str, token: Token, versions: &Versions) -> Result<()> {
+        let head = self.head_of(disk).await?;
+        if head.reserved().or(head.attachments.last_writer) == Some(token) {
+            // A full etcd must not hold up the detach.
+            _ = self.etcd.note_versions_at_save(self.disk(disk).await?.id, versions).await;
+        }
+        Ok(())
+    }
+
+    /// What that was at the save of this disk, if none of these names has changed since: either they are all that the VM
+    /// had, or it is restored without the others.
+    pub async fn versions_for_restore(&self, disk: &str, names: &BTreeSet<&str>) -> Result<[u64; 4]> {
+        let mut versions = self.versions_of(names).await?;
+        let kept = sum(versions.clone());
+        // Saves from before snapshots had versions count each as a name that means nothing.
+        versions
+            .iter_mut()
+            .filter(|(name, _)| name.contains('/') && is_plain(name))
+            .for_each(|(_, it)| *it = version_of([0; 3]));
+        let mut dropped = self.etcd.versions_at_save(self.disk(disk).await?.id).await?;
+        dropped.retain(|name, _| !names.contains(&**name));
+        let (older, dropped) = (sum(versions), sum(dropped));
+        Ok([kept, kept ^ dropped, older, older ^ dropped])
+    }
+
+    /// Fails if one of these saves can still be restored, and its VM reads this disk by its plain or its pinned name.
+    pub(crate) async fn ensure_no_saved_reader(&self, name: &str, saves: &[(DiskId, Versions)]) -> Result<()> {
+        let reads = saves.iter().flat_map(|(own, versions)| versions.iter().map(move |read| (*own, read)));
+        let reads = reads.filter(|(_, (export, _))| *export == name || pinned_disk(export) == Some(name));
+        let readers = Vec::from_iter(reads.map(|(own, (_, version))| (own, version)));
+        if readers.is_empty() {
+            return Ok(());
+        }
+        let present = self.versions_of(&[name].into()).await?;
+        for (own, _) in readers.into_iter().filter(|(_, version)| present.get(name) == Some(version)) {
+            let head = self.contacts.witnessed_head(own).await?;
+            let Some(head) = head.filter(|head| head.marks.saved && head.tenure != Tenure::Deleted) else { continue };
+            // A VM that has been restored, and runs, is a reader like any other.
+            ensure!(
+                head.reserved().is_some()
+                    && matches!(self.in_use(name, &head, ANSWER_TO_DISCARD_WITHIN).await?, InUse::Yes(_)),
+                "a saved VM reads {name}, and may need it as it is; shut that VM down, or if its save is gone, add \
+                 --force"
+            );
+        }
+        Ok(())
+    }
+
+    /// Each changes whenever its name gets another writer, or other content in one step.
+    pub async fn versions_of(&self, names: &BTreeSet<&str>) -> Result<Versions> {
+        let mut versions = Versions::new();
+        for name in names {
+            let plain = pinned_disk(name).unwrap_or(name);
+            if !is_plain(plain) {
+                // An image or a snapshot never changes. Zero leaves the sums of saves that didn't list it as they were.
+                versions.insert(name.to_string(), 0);
+                continue;
+            }
+            let (own_name, snapshot) = plain.split_once('/').unwrap_or((plain, ""));
+            let version = match self.find_name(own_name).await?.map(|name| name.named) {
+                Some(Named::Disk(record)) if !snapshot.is_empty() => version_of([
+                    record.id.0,
+                    self.look_up(&record).await?.1.snapshot(snapshot).map_or(0, |it| it.id),
+                    0,
+                ]),
+                Some(Named::Disk(record)) => Pin::of(record.id, &self.head(&record).await?).version(),
+                Some(Named::Image(image)) => version_of([image.id.0, 0, 0]),
+                _ => version_of([0; 3]),
+            };
+            versions.insert(name.to_string(), version);
+        }
+        Ok(versions)
+    }
+
+    async fn change_by_head(
+        &self,
+        disk: &str,
+        plan: impl Fn(&Head) -> Result<(AttachmentChange, MarkChange)>,
+    ) -> Result<()> {
+        let record = self.disk(disk).await?;
+        loop {
+            let head = self.head(&record).await?;
+            let (change, marks) = plan(&head)?;
+            match self
+                .command(&record, Command::ChangeAttachments { change, marks, seen: head.attachments_since })
+                .await?
+            {
+                Ok(_) | Err(CommandError::Deleted) => return Ok(()),
+                Err(CommandError::Overtaken) => {}
+                Err(error) => bail!("a host has refused to change the attachments of disk {disk}: {error}"),
+            }
+        }
+    }
+}
+
+fn sum(versions: Versions) -> u64 {
+    versions.into_values().fold(0, |sum, version| sum ^ version)
+}

@@ -1,0 +1,306 @@
+//! The one guard of all that discards data (R35).
+//!
+//! Each destructive step takes a [`MayDiscard`], and only [`may_discard`] makes one. A question that it can't get
+//! answered is a refusal.
+
+use crate::attachments::in_use::{ANSWER_TO_DISCARD_WITHIN, ANSWER_TO_START_WITHIN, InUse, User};
+use crate::attachments::readers::HostsReader;
+use crate::disks::last_head::Heads;
+use crate::folders::{Storage, open_at_end};
+use crate::hosts::contacts::name_of;
+use crate::stored::own_snapshot_for;
+use crate::{Operator, Overlays, some_of};
+use anyhow::{Context, Result, bail, ensure};
+use blockpool_array::Array;
+use blockpool_block::{DiskId, DiskRecord, Image, Token, Volume, VolumeId};
+use blockpool_cluster::etcd::Versions;
+use blockpool_disk::{Head, Tenure};
+use blockpool_store::{Content, Description, Purpose, Snapshot};
+use std::collections::BTreeSet;
+use std::sync::OnceLock;
+use tokio::time::timeout;
+
+/// The operator's word that a command may discard more than it names. It never takes a disk that is in use.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Force {
+    No,
+    Yes,
+}
+
+/// The permission for one destructive step.
+pub(crate) struct MayDiscard {
+    subject: VolumeId,
+    seen: u32,
+}
+
+impl MayDiscard {
+    pub fn subject(&self) -> VolumeId {
+        self.subject
+    }
+
+    pub fn disk(&self) -> DiskId {
+        DiskId(self.subject.0)
+    }
+
+    /// The `attachments_since` of the head that was judged. A host refuses a reset or a revert once that has changed.
+    pub fn seen(&self) -> u32 {
+        self.seen
+    }
+}
+
+/// What a step is about to discard, and on whose word.
+pub(crate) enum Loss<'a> {
+    /// `disk delete` names the disk.
+    Disk { guard: &'a Guard<'a>, disk: &'a DiskRecord, heads: &'a Heads },
+    /// The same while etcd is empty. The caller has asked the daemons whether the disk is read.
+    DiskWithoutEtcd { array: &'a Array, disk: &'a DiskRecord, head: &'a Head, is_read: bool, force: Force },
+    /// `disk reset` or `disk revert` names the disk.
+    Content { guard: &'a Guard<'a>, disk: &'a DiskRecord, head: &'a Head, first: &'a FirstLook },
+    /// A rollout names only the disk's image, and perhaps the next.
+    ContentOfClone {
+        guard: &'a Guard<'a>,
+        disk: &'a DiskRecord,
+        head: &'a Head,
+        first: &'a FirstLook,
+        to: Option<&'a str>,
+    },
+    /// The VM's manager has found a reset due.
+    ContentByAutoReset { disk: &'a DiskRecord, head: &'a Head },
+    /// A release or a template has copied all that the disk holds under this head.
+    CopiedDisk { disk: &'a DiskRecord, head: &'a Head },
+    /// An adoption ends the nameless disk that has had this volume. Its files stay.
+    FormerDisk { operator: &'a Operator, volume: &'a Volume, id: VolumeId, head: &'a Head },
+    /// `disk delete-snapshot` names it.
+    Snapshot { guard: &'a Guard<'a>, disk: &'a DiskRecord, snapshot: &'a Snapshot },
+    /// A command has taken it for itself.
+    OwnSnapshot { disk: &'a DiskRecord, pinned_name: &'a str },
+    /// `image delete` or `image release` names it.
+    Image { guard: &'a Guard<'a>, image: &'a Image, overlays: Overlays },
+}
+
+pub(crate) async fn may_discard(loss: Loss<'_>) -> Result<MayDiscard> {
+    let (subject, head) = match loss {
+        Loss::Disk { guard, disk, heads } => {
+            guard.ensure_is_needless(disk, heads).await?;
+            (disk.identity(), heads.newest())
+        }
+        Loss::DiskWithoutEtcd { array, disk, head, is_read, force } => {
+            let is_unused = head.tenure == Tenure::Closed && head.attachments.is_empty() && head.home_writer.is_none();
+            ensure!(is_unused, "it is attached, or has not been drained; choose another");
+            if force == Force::No {
+                ensure!(!is_read, "it is being read; end that reader, or add --force");
+                ensure_has_no_dependent(&disk.name, head)?;
+                ensure_has_no_snapshots(disk, description_on_array(array, disk, head)).await?;
+            }
+            (disk.identity(), Some(head))
+        }
+        Loss::Content { guard, disk, head, first } => {
+            guard.ensure_content_is_free(disk, head, first).await?;
+            (disk.identity(), Some(head))
+        }
+        Loss::ContentOfClone { guard, disk, head, first, to } => {
+            guard.ensure_content_is_free(disk, head, first).await?;
+            guard.ensure_rollout_loses_nothing(disk, head, to).await?;
+            (disk.identity(), Some(head))
+        }
+        Loss::ContentByAutoReset { disk, head } => {
+            ensure!(head.switches.auto_reset, "disk {} has no auto-reset", disk.name);
+            (disk.identity(), Some(head))
+        }
+        Loss::CopiedDisk { disk, head } => {
+            ensure!(head.tenure == Tenure::Closed && head.attachments.is_empty(), "disk {} is in use", disk.name);
+            (disk.identity(), Some(head))
+        }
+        Loss::FormerDisk { operator, volume, id, head } => {
+            // A VM with no connection can't come back to a disk that has no name.
+            if let InUse::Yes(host @ User::Connected { .. }) =
+                operator.in_use(&volume.name, head, ANSWER_TO_START_WITHIN).await?
+            {
+                bail!("a disk that has it as its volume is in use on {host}; stop that VM first");
+            }
+            (id, Some(head))
+        }
+        Loss::Snapshot { guard, disk, snapshot } => {
+            for name in [&snapshot.name, &snapshot.pinned_name()] {
+                guard.operator.ensure_no_saved_reader(&format!("{}/{name}", disk.name), &guard.saves).await?;
+            }
+            (disk.identity(), None)
+        }
+        Loss::OwnSnapshot { disk, pinned_name } => {
+            ensure!(is_own(pinned_name), "the snapshot {pinned_name:?} is a user's");
+            (disk.identity(), None)
+        }
+        Loss::Image { guard, image, overlays } => {
+            guard.operator.ensure_unneeded(image, overlays).await?;
+            guard.ensure_no_save_reads_any_of(&image.volume.name).await?;
+            (image.volume.id, None)
+        }
+    };
+    Ok(MayDiscard { subject, seen: head.map_or(0, |head| head.attachments_since) })
+}
+
+/// What a command asks only once, however many disks it is given.
+pub(crate) struct Guard<'a> {
+    operator: &'a Operator,
+    force: Force,
+    /// This and the readers are empty if the command is forced.
+    saves: Vec<(DiskId, Versions)>,
+    readers: Vec<HostsReader>,
+}
+
+impl<'a> Guard<'a> {
+    pub async fn new(operator: &'a Operator, force: Force) -> Result<Guard<'a>> {
+        let saves = if force == Force::No { operator.etcd.versions_at_all_saves().await? } else { Vec::new() };
+        Ok(Guard { operator, force, saves, readers: Vec::new() })
+    }
+
+    pub async fn for_deleting(operator: &'a Operator, force: Force, disks: &BTreeSet<DiskId>) -> Result<Guard<'a>> {
+        let guard = Guard::new(operator, force).await?;
+        Ok(if force == Force::No { Guard { readers: operator.lasting_readers(disks).await?, ..guard } } else { guard })
+    }
+
+    async fn ensure_is_needless(&self, disk: &DiskRecord, heads: &Heads) -> Result<()> {
+        let (operator, name) = (self.operator, &disk.name);
+        let Some(newest) = heads.newest() else { return Ok(()) };
+        if self.force == Force::No {
+            self.ensure_no_save_reads_any_of(name).await?;
+            if let Some(reader) = self.readers.iter().find(|it| it.reader.disk == disk.id) {
+                bail!("disk {name} is being read by {reader}; end that reader, or add --force");
+            }
+            operator.ensure_detached(name, heads).await?;
+            ensure_has_no_dependent(name, newest)?;
+            // A folder that is lost has taken its snapshots along.
+            if let Some(head) = &heads.on_array {
+                ensure_has_no_snapshots(disk, self.description(disk, head)).await?;
+            }
+        }
+        operator.ensure_unused_or_given_up(disk, newest).await?;
+        operator.ensure_holders_would_stop(disk.id, newest).await.with_context(|| format!("disk {name} is not deleted"))
+    }
+
+    /// The folder can tell without any host, unless an owner replaces its files meanwhile.
+    async fn description(&self, disk: &DiskRecord, head: &Head) -> Result<Description> {
+        let read = description_on_array(&self.operator.array, disk, head).await;
+        if read.is_err()
+            && let Ok(Ok((_, description))) = timeout(ANSWER_TO_DISCARD_WITHIN, self.operator.look_up(disk)).await
+        {
+            return Ok(description);
+        }
+        read
+    }
+
+    /// By its plain name, a pinned name, or a snapshot's.
+    async fn ensure_no_save_reads_any_of(&self, name: &str) -> Result<()> {
+        let exports = self.saves.iter().flat_map(|(_, versions)| versions.keys());
+        for export in BTreeSet::from_iter(exports.filter(|it| it.split(['/', '@']).next() == Some(name))) {
+            self.operator.ensure_no_saved_reader(export, &self.saves).await?;
+        }
+        Ok(())
+    }
+
+    /// No hook tells of a save that is deleted, so the operator may overrule that mark.
+    async fn ensure_content_is_free(&self, disk: &DiskRecord, head: &Head, first: &FirstLook) -> Result<()> {
+        let (operator, name) = (self.operator, &disk.name);
+        operator.ensure_no_saved_reader(name, &self.saves).await?;
+        operator.ensure_known_unused(name, head).await?;
+        if let Some(attachment) = head.attachments.iter().next().filter(|_| self.force == Force::No) {
+            let host = name_of(attachment.host, operator.etcd.host(attachment.host).await?.as_ref());
+            bail!(
+                "disk {name} is attached, and may be in use on {host}; stop its VM, or if that has ended, add --force"
+            );
+        }
+        ensure!(
+            !head.marks.overlaid,
+            "an overlay rests on disk {name}, and would be corrupted; commit or discard that, and boot the VM from the disk itself"
+        );
+        ensure!(
+            self.force == Force::Yes || !head.marks.saved && operator.kept(name).await?.is_none(),
+            "a saved VM may need disk {name} as it is; shut that VM down, or if its save is gone, add --force"
+        );
+        first.ensure_no_writer_since(disk, head)
+    }
+
+    async fn ensure_rollout_loses_nothing(&self, disk: &DiskRecord, head: &Head, to: Option<&str>) -> Result<()> {
+        let name = &disk.name;
+        if head.switches.auto_reset {
+            // Only its next boot shows whether its VM has got an overlay that nobody could note.
+            ensure!(head.attachments.is_empty(), "disk {name} is attached, and is reset when its VM next boots");
+        } else if self.force == Force::No {
+            let unknown = || format!("can't tell whether disk {name} has been written");
+            ensure!(
+                !self.is_written(disk, head).await.with_context(unknown)?,
+                "disk {name} has been written and has no auto-reset, so it keeps its data; to discard that, run \
+                 `blockpool disk reset {name}{}`",
+                to.map(|image| format!(" --to {image}")).unwrap_or_default()
+            );
+        }
+        Ok(())
+    }
+
+    /// For a head without attachments. Any later write needs one, which voids the permission.
+    async fn is_written(&self, disk: &DiskRecord, head: &Head) -> Result<bool> {
+        let array = &self.operator.array;
+        let drained = if head.tenure == Tenure::Closed { head.clone() } else { self.operator.drain_disk(disk).await? };
+        let (view, mut next) = (open_at_end(array, disk.id, &drained).await?, 0);
+        while next < view.description().blocks() {
+            let extents =
+                view.locate_first(&Storage::of(array), next..view.description().blocks(), Purpose::Upkeep).await;
+            if extents.iter().any(|extent| extent.content != Content::Unwritten) {
+                return Ok(true);
+            }
+            next = extents.last().context("its map is damaged")?.range.end;
+        }
+        Ok(false)
+    }
+}
+
+/// The disk's last writer, when a command that discards its content first looked.
+#[derive(Default)]
+pub(crate) struct FirstLook(OnceLock<Option<Token>>);
+
+impl FirstLook {
+    /// A command that was held up must not discard the work of a VM that has come and gone meanwhile.
+    fn ensure_no_writer_since(&self, disk: &DiskRecord, head: &Head) -> Result<()> {
+        let now = head.reserved().or(head.attachments.last_writer);
+        let is_unused = *self.0.get_or_init(|| now) == now || now.is_none();
+        ensure!(is_unused, "disk {} has been in use since this command began, so it is left as it is", disk.name);
+        Ok(())
+    }
+}
+
+fn ensure_has_no_dependent(name: &str, head: &Head) -> Result<()> {
+    let dependent = if head.marks.overlaid { "an overlay" } else { "a saved VM" };
+    ensure!(!head.marks.is_kept(), "{dependent} may need disk {name}; if that is gone, add --force");
+    Ok(())
+}
+
+async fn description_on_array(array: &Array, disk: &DiskRecord, head: &Head) -> Result<Description> {
+    Ok(open_at_end(array, disk.id, head).await?.description().clone())
+}
+
+async fn ensure_has_no_snapshots(
+    disk: &DiskRecord,
+    description: impl Future<Output = Result<Description>>,
+) -> Result<()> {
+    // A plain disk can have none.
+    if disk.home.is_some() {
+        return Ok(());
+    }
+    let name = &disk.name;
+    let unknown = || format!("can't tell whether disk {name} has snapshots; to delete it with any, add --force");
+    let snapshots = description.await.with_context(unknown)?.snapshots;
+    let is_saved = snapshots.iter().any(|it| it.is_kept());
+    ensure!(!is_saved, "a saved VM may need disk {name}; if that is gone, add --force");
+    let users = Vec::from_iter(snapshots.iter().map(|it| &it.name).filter(|it| !is_own(it)));
+    ensure!(
+        users.is_empty(),
+        "disk {name} has snapshots ({}); delete those first, or to delete them with it, add --force",
+        some_of(&users)
+    );
+    Ok(())
+}
+
+/// No name that a user can give begins like these.
+fn is_own(snapshot: &str) -> bool {
+    snapshot.starts_with(Snapshot::KEPT) || snapshot.starts_with(&own_snapshot_for(""))
+}

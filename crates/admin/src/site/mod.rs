@@ -1,0 +1,6 @@
+//! The commands on the whole site.
+
+pub(crate) mod array;
+pub(crate) mod recover;
+pub(crate) mod status;
+pub(crate) mod top;

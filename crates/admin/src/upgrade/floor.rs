@@ -1,0 +1,48 @@
+//! The last step of an upgrade host by host: raising the site's floor (D14).
+
+use crate::{Operator, notice, some_of};
+use anyhow::{Context, Result, ensure};
+use blockpool_array::notices::Notices;
+use blockpool_cluster::etcd::{HostEntry, check_floor};
+use blockpool_host::Release;
+
+/// What the array says, for a site that has lost its etcd. It fails if this program is too old or too new for that.
+pub async fn floor_on_array(notices: &Notices) -> Result<u32> {
+    let floor = notices.floor().await?.unwrap_or(Release::FIRST_LEVEL);
+    check_floor(floor)?;
+    Ok(floor)
+}
+
+/// Has the array say that the floor is this program's level. The first floor needs no notice, and so no room.
+pub async fn keep_own_floor(notices: &Notices) -> Result<()> {
+    if notices.floor().await?.unwrap_or(Release::FIRST_LEVEL) < Release::OWN.level {
+        notices.keep_floor(Release::OWN.level).await?;
+    }
+    Ok(())
+}
+
+impl Operator {
+    /// The array comes first, so that no recovery can find a lower floor than the hosts have gone by.
+    pub(super) async fn raise_floor(&self) -> Result<()> {
+        let level = Release::OWN.level;
+        if self.etcd.floor().await?.is_some_and(|(_, floor)| floor == level) {
+            notice(&format!("The site has this version's format already: its floor is level {level}."));
+            return Ok(());
+        }
+        ensure_none_is_behind(&self.etcd.hosts().await?)?;
+        keep_own_floor(&self.notices).await.context("can't note the floor on the array; check the mount")?;
+        ensure_none_is_behind(&self.etcd.raise_floor().await?)?;
+        notice(&format!("The site's floor is level {level} now, and no host can go back below that."));
+        Ok(())
+    }
+}
+
+fn ensure_none_is_behind(hosts: &[HostEntry]) -> Result<()> {
+    let behind = Vec::from_iter(hosts.iter().filter(|it| it.is_below(Release::OWN.level)).map(|it| &it.name));
+    ensure!(
+        behind.is_empty(),
+        "some hosts have yet to run this version ({}); see `blockpool upgrade status`",
+        some_of(&behind)
+    );
+    Ok(())
+}
