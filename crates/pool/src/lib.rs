@@ -30,7 +30,7 @@ mod stats;
 pub mod testbed;
 
 pub use io::Output;
-pub use message::{Answer, Ask, AskTrace, Change, Message, Need, Refusal, Report, Stretch};
+pub use message::{Answer, Ask, AskTrace, Change, Listed, Message, Need, Refusal, Report, Stretch};
 pub use page::PageId;
 pub use pool::{Config, Pool};
 pub use stats::Stats;

@@ -21,6 +21,8 @@ pub struct Stats {
     /// Blocks that this host got from others before any of its guests asked for them.
     pub blocks_prefetched_from_hosts: u64,
     pub blocks_prefetched_from_hosts_used: u64,
+    /// Blocks that this host was about to prefetch, and turned out to have under another address.
+    pub blocks_found_by_fingerprint: u64,
     /// Blocks that prewarming has brought to this host, from the array or from other hosts.
     pub blocks_prewarmed: u64,
     /// How many images the last round of prewarming was for. It is 0 during a round.

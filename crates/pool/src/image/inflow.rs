@@ -1,0 +1,62 @@
+//! Bounds the blocks that are on their way to this host along boot traces. No read's result depends on it.
+//!
+//! All lanes share one link, and a mirrored write waits behind whatever is queued there. So asks wait here instead.
+
+use super::open_page::{OpenAsk, Stage};
+use super::pages::Pages;
+use crate::io::Io;
+use crate::message::Need;
+use crate::page::PageId;
+use std::collections::VecDeque;
+
+/// 2 MiB. journal/resident-boots.md has the figures for other sizes.
+const WINDOW_BLOCKS: u32 = 512;
+/// An ask of this age is lost, or its home stands still. It is in no queue of this host's link.
+const STALE_TICKS: u32 = 2;
+
+#[derive(Default)]
+pub struct Inflow {
+    /// The pages with an ask that waits for room, the oldest first.
+    queued: VecDeque<PageId>,
+    flying: Vec<PageId>,
+}
+
+fn flying_blocks(pages: &Pages, page: PageId) -> u32 {
+    let is_flying = |ask: &&OpenAsk| ask.need == Need::Soon && ask.stage == Stage::Sent && ask.ticks < STALE_TICKS;
+    pages.get(page).map_or(0, |open| open.asks().iter().filter(is_flying).map(|ask| ask.mask.count_ones()).sum())
+}
+
+impl Inflow {
+    /// The page has a new ask at [`Stage::Queued`].
+    pub fn enqueue(&mut self, page: PageId) {
+        self.queued.push_back(page);
+    }
+
+    /// Sends the asks that there is room for. Call it whenever one may have ended.
+    pub fn advance(&mut self, io: &mut Io, pages: &mut Pages) {
+        if self.queued.is_empty() {
+            return;
+        }
+        let mut flying = 0;
+        self.flying.retain(|page| {
+            let blocks = flying_blocks(pages, *page);
+            flying += blocks;
+            blocks > 0
+        });
+        while let Some(page) = self.queued.pop_front_if(|_| flying < WINDOW_BLOCKS) {
+            let Some(open) = pages.get_mut(page) else { continue };
+            for ask in Vec::from_iter(open.take_asks(|ask| ask.stage == Stage::Queued)) {
+                // The content may have come meanwhile, for another image.
+                let ask = OpenAsk { mask: pages.lacking(page, ask.mask, None), stage: Stage::Sent, ..ask };
+                let Some(open) = pages.get_mut(page).filter(|_| ask.mask != 0) else { continue };
+                open.add_ask(ask);
+                io.send(ask.to, ask.message(open.image().clone(), page));
+                flying += ask.mask.count_ones();
+            }
+            if !self.flying.contains(&page) {
+                self.flying.push(page);
+            }
+            pages.settle(io, page);
+        }
+    }
+}
