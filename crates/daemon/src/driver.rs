@@ -16,7 +16,7 @@ use blockpool_array::Outcome;
 use blockpool_block::{ArrayResult, ClusterId, FolderError, Incarnation, Map, Time};
 use blockpool_cluster::links::{HostStatus, Reads};
 use blockpool_cluster::socket::{Poller, Readiness};
-use blockpool_disk::EtcdReply;
+use blockpool_disk::{EtcdReply, HangUp};
 use blockpool_host::{Host, Input, Output};
 use std::io;
 use std::time::Duration;
@@ -220,9 +220,9 @@ impl Driver {
                 let disconnect = self.errands.handle_reply(id.connection, reply);
                 self.tell_host(disconnect);
             }
-            Output::Close { connection } if connection.0 >= FIRST_ERRAND => self.errands.handle_close(connection),
+            Output::Close { connection, .. } if connection.0 >= FIRST_ERRAND => self.errands.handle_close(connection),
             Output::Reply { id, reply } => self.shards.reply(id, reply),
-            Output::Close { connection } => self.shards.close(connection),
+            Output::Close { connection, why } => self.shards.close(connection, why),
             Output::Send { to, message } => self.shards.send(to, message),
             Output::Array { tag, op } => {
                 self.array_watch.handle_request(clock::now(), tag, &op);
@@ -258,7 +258,9 @@ impl Driver {
                     tracing::warn!(%error, "turning a client away");
                 }
             }
-            Event::Client(..) => {}
+            Event::Client(_, client) => {
+                tracing::info!(export = &*client.export.name, why = %HangUp::Leaving, "turning a client away");
+            }
             Event::Dial(dial) => self.background.dial(dial),
             Event::Dialled(dial, outcome) => self.shards.handle_dialled(dial, outcome),
             Event::Answered(greeted) => self.shards.handle_answered(greeted),

@@ -41,7 +41,7 @@ mod runtime;
 mod state;
 
 pub use dispatch::Disks;
-pub use interface::client::{Aspect, ConnectionId, Export, Reply, Request, RequestId, blocks_of};
+pub use interface::client::{Aspect, ConnectionId, Export, HangUp, Reply, Request, RequestId, blocks_of};
 pub use interface::command::{Command, CommandError, Outcome, Prospect, Trouble};
 pub use interface::config::{Config, USUAL_LOG_INTERVAL};
 pub use interface::etcd::{EtcdOp, EtcdReply, Witness};

@@ -5,7 +5,7 @@ use blockpool_block::{
     ArrayOp, ArrayResult, CellMembers, DiskId, FolderOp, FolderResult, Image, Incarnation, SessionId,
 };
 use blockpool_disk::{
-    Command, CommandError, ConnectionId, EtcdOp, EtcdReply, Outcome, Reply, Request, RequestId, Work,
+    Command, CommandError, ConnectionId, EtcdOp, EtcdReply, HangUp, Outcome, Reply, Request, RequestId, Work,
 };
 use blockpool_store::Position;
 
@@ -97,6 +97,7 @@ pub enum Output {
     /// Close the connection, leaving its open requests unanswered (A3). No `Disconnect` is needed.
     Close {
         connection: ConnectionId,
+        why: HangUp,
     },
     /// Never to this host itself. `to` need not be a member. The driver may drop it if the link is down or full.
     Send {

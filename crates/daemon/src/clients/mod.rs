@@ -19,13 +19,14 @@ use super::metrics::ClientStats;
 use super::opened::Opened;
 use blockpool_block::{Attachments, DiskId, Map, Standing, Time, Token};
 use blockpool_cluster::socket::{Buffers, Established, Interest, Poller, Socket};
-use blockpool_disk::{ConnectionId, Reply, RequestId};
+use blockpool_disk::{ConnectionId, HangUp, Reply, RequestId};
 use blockpool_host::{Export, Input};
 use blockpool_nbd::Negotiated;
 use budget::Budget;
 use closing::Closing;
 use connection::Connection;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fmt::Display;
 use std::io;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -172,8 +173,16 @@ impl Clients {
         }
     }
 
-    /// Hangs up. If the host asked for that, the `Disconnect` that follows does no harm.
-    pub fn close(&mut self, id: ConnectionId) {
+    /// The only way to end connections that their clients have not ended. Each export gets one line in the log.
+    pub fn hang_up(&mut self, ids: &[ConnectionId], why: impl Display) {
+        for export in BTreeSet::from_iter(ids.iter().filter_map(|id| Some(&*self.connections.get(id)?.export))) {
+            tracing::warn!(export, %why, "closing a client's connection");
+        }
+        ids.iter().for_each(|id| self.close(*id));
+    }
+
+    /// If the host asked for this, the `Disconnect` that follows does no harm.
+    fn close(&mut self, id: ConnectionId) {
         if let Some(connection) = self.connections.remove(&id) {
             self.incoming.remove(&id);
             let transmission = &connection.transmission;
@@ -207,10 +216,7 @@ impl Clients {
             connection.quiet_sweeps += 1;
             stalled.extend((connection.quiet_sweeps > STALLED_SWEEPS).then_some(*id));
         }
-        if !stalled.is_empty() {
-            tracing::warn!(connections = stalled.len(), "closing stalled clients' connections, to free their memory");
-            stalled.into_iter().for_each(|id| self.close(id));
-        }
+        self.hang_up(&stalled, "it has stalled, and holds memory that others need");
     }
 
     fn read_past_waiting_writes(&mut self) {
@@ -236,15 +242,15 @@ impl Clients {
     }
 
     pub fn close_surplus(&mut self, id: ConnectionId) {
-        self.fail(id, &io::Error::other("this host has too many connections, and this export has the most"));
+        self.hang_up(&[id], "this host has too many connections, and this export has the most");
     }
 
     pub fn hang_up_on(&mut self, token: Token) {
-        Vec::from_iter(connections_of(&self.by_token, token)).into_iter().for_each(|id| self.close(id));
+        self.hang_up(&Vec::from_iter(connections_of(&self.by_token, token)), "a command has asked for that");
     }
 
     pub fn close_all(&mut self) {
-        self.connections.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.close(id));
+        self.hang_up(&Vec::from_iter(self.connections.keys().copied()), HangUp::Leaving);
     }
 
     pub fn count_by_export(&self) -> BTreeMap<String, usize> {
@@ -286,7 +292,7 @@ impl Clients {
     fn update(&mut self, id: ConnectionId, change: impl FnOnce(&mut Connection, &mut Shared) -> io::Result<()>) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if let Err(error) = change(connection, &mut self.shared) {
-            return self.fail(id, &error);
+            return self.hang_up(&[id], error);
         }
         connection.quiet_sweeps = 0;
         if !std::mem::replace(&mut connection.listed, true) {
@@ -302,7 +308,7 @@ impl Clients {
             suggest_attaching(&mut self.hints, &connection.export);
         }
         match advanced {
-            Err(error) => self.fail(id, &error),
+            Err(error) => self.hang_up(&[id], error),
             Ok(()) if connection.is_finished() => self.close(id),
             Ok(()) if connection.has_departed() && !connection.is_reported => {
                 connection.is_reported = true;
@@ -310,12 +316,6 @@ impl Clients {
             }
             Ok(()) => {}
         }
-    }
-
-    fn fail(&mut self, id: ConnectionId, error: &io::Error) {
-        let export = self.connections.get(&id).map(|connection| &*connection.export);
-        tracing::warn!(export, %error, "closing a client's connection");
-        self.close(id);
     }
 }
 

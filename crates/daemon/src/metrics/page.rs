@@ -159,6 +159,7 @@ impl Snapshot {
         page.counter("deleted_files", "Files that disks no longer needed", log.files_deleted)?;
         page.counter("reads_forwarded", "Reads passed on to a disk's owner", log.reads_forwarded)?;
         page.counter("takeovers", "Changes of a disk's owner, peers or attachments, and closes", log.takeovers)?;
+        page.counter("peers_replaced", "Those in which a disk only left a peer", log.peers_replaced)?;
         page.counter("rescues", "Logs that were written to rescue files", log.rescues)?;
         page.counter("array_sessions", "Sessions opened at the array", log.sessions_opened)
     }

@@ -25,7 +25,7 @@ use balance::{Load, Move};
 use blockpool_block::{Attachments, DiskId, HostId, Incarnation, Map, Time, Token};
 use blockpool_cluster::links::{Dial, Greeted, Lane, LinkStats, Links};
 use blockpool_cluster::socket::{Buffers, Established, Interest, Poller, Readiness};
-use blockpool_disk::{ConnectionId, Reply, RequestId};
+use blockpool_disk::{ConnectionId, HangUp, Reply, RequestId};
 use blockpool_host::{Input, Message};
 use blockpool_nbd::Negotiated;
 use shard::{Desk, Shard};
@@ -281,8 +281,8 @@ impl Shards {
         self.give(self.shard_of(id.connection), Job::Reply(id, reply));
     }
 
-    pub fn close(&mut self, connection: ConnectionId) {
-        self.give(self.shard_of(connection), Job::Close(connection));
+    pub fn close(&mut self, connection: ConnectionId, why: HangUp) {
+        self.give(self.shard_of(connection), Job::Close(connection, why));
     }
 
     /// They are closed when this returns.

@@ -6,7 +6,7 @@ use crate::mailbox::{Event, Mailbox};
 use blockpool_block::Incarnation;
 use blockpool_cluster::links::{Dial, Greeted, Links};
 use blockpool_cluster::socket::{Buffers, Interest, Poller};
-use blockpool_disk::{ConnectionId, Reply, RequestId};
+use blockpool_disk::{ConnectionId, HangUp, Reply, RequestId};
 use blockpool_host::{Input, Message};
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -19,7 +19,7 @@ pub const FIRST_LINK_TOKEN: u64 = 1 << 63;
 /// What the driver asks of a shard without waiting.
 pub enum Job {
     Reply(RequestId, Reply),
-    Close(ConnectionId),
+    Close(ConnectionId, HangUp),
     CloseAll,
     CloseStalled,
     Send(Incarnation, Message),
@@ -39,7 +39,7 @@ impl Sockets {
     pub fn run(&mut self, job: Job, buffers: &mut Buffers) {
         match job {
             Job::Reply(id, reply) => self.clients.handle_reply(id, reply),
-            Job::Close(connection) => self.clients.close(connection),
+            Job::Close(connection, why) => self.clients.hang_up(&[connection], why),
             Job::CloseAll => self.clients.close_all(),
             Job::CloseStalled => self.clients.close_stalled(clock::now()),
             Job::Send(to, message) => self.links.send(to, message),

@@ -11,6 +11,19 @@ use std::ops::RangeInclusive;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
+/// Why a host closes a connection whose client is still there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HangUp {
+    #[error("this daemon is stopping")]
+    Leaving,
+    #[error("a newer connection has the same token")]
+    Replaced,
+    #[error("another host took the disk over while writes were under way, so the client must send them again")]
+    WritesInDoubt,
+    #[error("its attachment has ended in the middle of a write")]
+    Revoked,
+}
+
 /// `cookie` is the driver's own, and only comes back in the reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RequestId {

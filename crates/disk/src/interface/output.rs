@@ -1,6 +1,6 @@
 //! All that the disks ask of the world around them.
 
-use super::client::{ConnectionId, Reply, RequestId};
+use super::client::{ConnectionId, HangUp, Reply, RequestId};
 use super::command::{CommandError, Outcome};
 use super::etcd::EtcdOp;
 use super::message::Message;
@@ -18,6 +18,7 @@ pub enum Output {
     /// Close the connection, leaving its open requests unanswered. No `handle_disconnect` is needed.
     Close {
         connection: ConnectionId,
+        why: HangUp,
     },
     /// Never to this host itself. The driver may drop it, but must give it to no other run of that host.
     Send {

@@ -90,6 +90,9 @@ pub struct Stats {
     pub batches: u64,
     /// Every change of a head is one.
     pub takeovers: u64,
+    /// Those in which a disk kept its owner, and left a peer.
+    #[serde(default)]
+    pub peers_replaced: u64,
     pub rescues: u64,
     pub files_deleted: u64,
     pub sessions_opened: u64,

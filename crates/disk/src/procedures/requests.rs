@@ -5,7 +5,7 @@ use super::queries::{confirm_ownership, query, reaches_home_alone, read};
 use super::read_ahead;
 use super::stored::Gathering;
 use super::{snapshots, writes};
-use crate::interface::client::{ConnectionId, Export, Reply, Request, RequestId, blocks_of};
+use crate::interface::client::{ConnectionId, Export, HangUp, Reply, Request, RequestId, blocks_of};
 use crate::interface::head::Switches;
 use crate::interface::message::{Finding, MESSAGE_BLOCKS, Query};
 use crate::interface::output::Output;
@@ -43,7 +43,7 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, export: Export) {
         }
         if ends_older {
             let older = state.connections.iter().filter(|(_, it)| it.token() == token).map(|(id, _)| *id);
-            older.collect::<Vec<_>>().into_iter().for_each(|older| state.close(disk, older));
+            older.collect::<Vec<_>>().into_iter().for_each(|older| state.close(disk, older, HangUp::Replaced));
         }
         let standing = attachment.map_or(Standing::Revoked, |attachment| attachments.standing(attachment.token));
         if standing == Standing::Current && !had_writer {

@@ -95,6 +95,7 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
     let next = next.await?;
     rename(disk, &head, &next).await?;
     disk.io.stats().takeovers += 1;
+    disk.io.stats().peers_replaced += u64::from(next.owner() == head.owner() && next.peers() != head.peers());
     disk.state().late_logs = 0;
     logging::start(disk, next.epoch);
     if witness(disk, &next).await?.is_some() {

@@ -5,7 +5,7 @@ use crate::guests::{Client, read_of, write_of};
 use crate::rig::Rig;
 use blockpool_block::AttachmentChange::{Attach, AttachIncoming, Detach, HandoverFrom};
 use blockpool_block::{BLOCK_BYTES, DiskId, Token};
-use blockpool_disk::{Command, CommandError, Reply, Request};
+use blockpool_disk::{Command, CommandError, HangUp, Reply, Request};
 use std::time::Duration;
 
 fn fill_first_block(byte: u8) -> Request {
@@ -115,7 +115,10 @@ fn a_handshake_ends_the_tokens_older_connection_and_drops_its_writes() {
     rig.run_millis(10);
     rig.mend_array();
     rig.run(1);
-    assert_eq!((first_byte(&mut rig, 0, disk), &rig.guests.closed[..]), (1, &[older.connection][..]));
+    assert_eq!(
+        (first_byte(&mut rig, 0, disk), &rig.guests.closed[..]),
+        (1, &[(older.connection, HangUp::Replaced)][..])
+    );
 }
 
 #[test]
@@ -162,7 +165,7 @@ fn a_write_that_may_have_landed_is_not_refused_but_its_connection_is_closed() {
     rig.attach(1, disk);
     rig.cut_off([]);
     rig.run(5);
-    assert!(rig.take_reply(write).is_none() && rig.guests.closed == [guest.connection]);
+    assert!(rig.take_reply(write).is_none() && rig.guests.closed == [(guest.connection, HangUp::Revoked)]);
 }
 
 #[test]

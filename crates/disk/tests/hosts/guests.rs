@@ -2,7 +2,9 @@
 
 use crate::rig::{Rig, incarnation, volume_of};
 use blockpool_block::{Attachment, AttachmentChange, BLOCK_BYTES, Block, DiskId, Token};
-use blockpool_disk::{Command, CommandError, ConnectionId, Export, Outcome, Reply, Request, RequestId, Switches};
+use blockpool_disk::{
+    Command, CommandError, ConnectionId, Export, HangUp, Outcome, Reply, Request, RequestId, Switches,
+};
 use blockpool_store::HomeOp;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +15,7 @@ pub struct Guests {
     /// How many of each connection's requests have succeeded.
     answered: BTreeMap<ConnectionId, usize>,
     /// The connections that hosts have closed.
-    pub closed: Vec<ConnectionId>,
+    pub closed: Vec<(ConnectionId, HangUp)>,
     /// By the tag of their attach.
     starting: BTreeMap<u64, Starting>,
 }

@@ -200,7 +200,7 @@ impl Rig {
     fn carry_out(&mut self, host: usize, output: Output) {
         match output {
             Output::Reply { id, reply } => self.guests.take_answer(id, reply),
-            Output::Close { connection } => self.guests.closed.push(connection),
+            Output::Close { connection, why } => self.guests.closed.push((connection, why)),
             Output::Finished { tag, result } => {
                 self.go_on_starting(tag, &result);
                 self.finished.insert(tag, *result);

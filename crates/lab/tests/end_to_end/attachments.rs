@@ -160,6 +160,8 @@ fn a_new_connection_ends_its_tokens_earlier_ones_unless_it_allows_several() {
     old.write(0, &[1; BLOCK]);
     cluster.connect(0, &single.export).write(BLOCK, &[2; BLOCK]);
     assert!(old.is_hung_up_on());
+    let says_why = |line: &str| line.contains("vm") && line.contains("a newer connection has the same token");
+    wait_until("the log says why", || log(&cluster, 0).lines().any(says_why));
 
     let several = cluster.attach_multi_conn(0, "vm");
     assert!(offers_several(&several.uri));

@@ -127,8 +127,8 @@ impl World {
     fn carry_out(&mut self, id: Incarnation, output: Output) -> Checked {
         match output {
             Output::Reply { id, reply } => return self.handle_reply(id, reply),
-            Output::Close { connection } => {
-                self.trace(|| format!("{id:?} closes {connection:?}"));
+            Output::Close { connection, why } => {
+                self.trace(|| format!("{id:?} closes {connection:?}: {why}"));
                 self.count("connection closed by its host");
                 self.connections.remove(&connection);
             }
