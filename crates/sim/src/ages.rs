@@ -59,7 +59,7 @@ impl Rig {
                 }
                 Notice::Reply { id, reply: Reply::Written } => self.acknowledged.push(id.cookie),
                 // A move refuses or closes the connection before.
-                Notice::Reply { .. } | Notice::Unexpected(_) | Notice::ArrayAsked(_) => {}
+                Notice::Reply { .. } | Notice::HungUp(_) | Notice::Unexpected(_) | Notice::ArrayAsked(_) => {}
             }
         }
     }

@@ -146,6 +146,7 @@ impl Fleet {
             match self.site.next_notice() {
                 Notice::Reply { id, reply } => self.handle_reply(id.connection, reply)?,
                 Notice::Finished { tag, result } => self.boot(ConnectionId(tag), result.ok()),
+                Notice::HungUp(connection) => return Err(format!("{connection:?} was hung up on")),
                 Notice::Unexpected(what) => return Err(what),
                 Notice::ArrayAsked(_) => {}
                 Notice::Alarm(step) => self.take_step(step),

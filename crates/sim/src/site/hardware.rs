@@ -40,13 +40,15 @@ impl Cost {
     }
 }
 
-/// The two places where the project's figures were measured.
+/// The places where the project's figures were measured.
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Noise {
     /// All hosts on one machine that has cores to spare
     Quiet,
     /// Virtual machines with busy neighbours, and two hosts on each
     Noisy,
+    /// The same on a bad day: each machine's delay is its own and drifts, and some stop for a second now and then
+    Uneven,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -63,6 +65,8 @@ pub struct Hardware {
     pub still_share: f64,
     /// The slowest machine's processor takes this many times as long as the fastest one's.
     pub slowest: f64,
+    /// Each machine has a [`Burden`].
+    pub is_uneven: bool,
 }
 
 impl Hardware {
@@ -76,6 +80,7 @@ impl Hardware {
                 hosts_per_machine: 1,
                 still_share: 0.002,
                 slowest: 1.0,
+                is_uneven: false,
             },
             Noise::Noisy => Hardware {
                 least_round_trip: 1150 * MICROSECOND,
@@ -85,7 +90,9 @@ impl Hardware {
                 hosts_per_machine: 2,
                 still_share: 0.17,
                 slowest: 2.0,
+                is_uneven: false,
             },
+            Noise::Uneven => Hardware { is_uneven: true, ..Hardware::of(Noise::Noisy) },
         }
     }
 
@@ -152,6 +159,10 @@ impl Thread {
         self.free_at
     }
 
+    pub fn stop_until(&mut self, end: Nanos) {
+        self.free_at = self.free_at.max(end);
+    }
+
     pub fn time_worked(&self) -> Nanos {
         self.worked
     }
@@ -208,11 +219,18 @@ impl Links {
 pub struct Stream {
     pipe: Pipe,
     last_arrival: Nanos,
+    last_held: Nanos,
 }
 
 impl Stream {
     pub fn was_used(&self) -> bool {
         self.last_arrival > 0
+    }
+
+    /// The bytes that were sent last are held up until then, and so are all that follow.
+    pub fn hold_until(&mut self, arrival: Nanos) -> Nanos {
+        self.last_held = self.last_held.max(arrival);
+        self.last_held
     }
 }
 

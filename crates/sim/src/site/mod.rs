@@ -5,6 +5,7 @@
 
 pub mod array;
 pub mod blocks;
+mod burden;
 pub mod folders;
 pub mod hardware;
 pub mod volumes;
@@ -20,11 +21,13 @@ use blockpool_disk::{
 };
 use blockpool_host::{Config, Export, Host, Input, Message, Output, Status};
 use blockpool_store::{Codec, Settings};
+use burden::Burden;
 use folders::{Folders, Offline};
 use hardware::{
     COMPUTE_TIME, Cost, Direction, ETCD_TIME, Hardware, LEASE_TIME, Links, Network, SOCKET_TIME, Stream, Thread,
 };
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 use volumes::Volumes;
 
@@ -63,6 +66,7 @@ pub enum Notice<A> {
         tag: u64,
         result: Box<Result<Head, CommandError>>,
     },
+    HungUp(ConnectionId),
     /// A host has just sent this to the array.
     ArrayAsked(Op),
     /// No load of the model gives a host a reason to do this.
@@ -116,6 +120,10 @@ pub struct Counts {
     pub messages: u64,
     pub peers_replaced: u64,
     pub homes_passed_by: u64,
+    /// Disks that another host has taken with no command.
+    pub owners_replaced: u64,
+    pub entries_moved: u64,
+    pub hang_ups: u64,
     pub busiest_driver: Nanos,
 }
 
@@ -125,8 +133,8 @@ struct Process {
     timer: Timer,
     /// As it was last told.
     members: Vec<Member>,
-    /// The host's own count of changed homes, as far as the site's counts include it.
-    counted: u64,
+    /// The host's own counts of changed homes and moved entries, as far as the site's counts include them.
+    counted: (u64, u64),
 }
 
 #[derive(Clone, Copy)]
@@ -153,8 +161,8 @@ struct Server {
     from_array: Stream,
     /// Added to all that it sends to other hosts or gets from them.
     lag: Nanos,
-    /// etcd doesn't list it before then.
-    lapsed_until: Nanos,
+    /// etcd doesn't list it meanwhile.
+    lapsed: Range<Nanos>,
     traffic: Traffic,
 }
 
@@ -184,6 +192,8 @@ pub struct Site<A> {
     servers: Vec<Server>,
     network: Network,
     links: Option<Links>,
+    /// By machine. None unless the hardware is uneven.
+    burdens: Vec<Burden>,
     pub array: Array,
     /// Writes to the array wait until then. Heads can still be changed.
     pub writes_hang_until: Nanos,
@@ -210,7 +220,7 @@ impl<A> Site<A> {
             to_array: Stream::default(),
             from_array: Stream::default(),
             lag: 0,
-            lapsed_until: 0,
+            lapsed: 0..0,
             traffic: Traffic::default(),
         };
         let mut random = Random::new(mix(setup.seed ^ mix(setup.shuffle)));
@@ -224,6 +234,10 @@ impl<A> Site<A> {
             servers: machines.iter().cycle().take(setup.hosts).map(server).collect(),
             network: Network::new(&setup.hardware, random.next_u64()),
             links: setup.hardware.link_bytes.map(|rate| Links::new(machine_count, rate)),
+            burdens: (0..machine_count as u64)
+                .filter(|_| setup.hardware.is_uneven)
+                .map(|machine| Burden::new(mix(mix(setup.seed) ^ machine)))
+                .collect(),
             array,
             writes_hang_until: 0,
             random,
@@ -282,9 +296,17 @@ impl<A> Site<A> {
         self.servers[host].lag = lag;
     }
 
+    /// Its daemon and its guests stand still for this long.
+    pub fn pause(&mut self, host: usize, span: Nanos) {
+        let Server { driver, bulk, guests, lapsed, .. } = &mut self.servers[host];
+        [driver, bulk, guests].into_iter().for_each(|thread| thread.stop_until(self.now + span));
+        *lapsed = self.now + LEASE_TIME..self.now + span;
+        [lapsed.start, lapsed.end].into_iter().for_each(|at| self.events.push(at, Event::PublishMembers));
+    }
+
     /// etcd drops a host that is alive, for this long.
     pub fn lapse(&mut self, host: usize, span: Nanos) {
-        self.servers[host].lapsed_until = self.now + span;
+        self.servers[host].lapsed = self.now..self.now + span;
         self.events.push(self.now, Event::PublishMembers);
         self.events.push(self.now + span, Event::PublishMembers);
     }
@@ -372,8 +394,11 @@ impl<A> Site<A> {
 
     fn count_changes(&mut self, host: usize) {
         let Some(process) = &mut self.servers[host].process else { return };
-        let homes = process.host.status().pool.homes_passed_by;
-        self.counts.homes_passed_by += homes - std::mem::replace(&mut process.counted, homes);
+        let pool = process.host.status().pool;
+        let (homes, entries) =
+            std::mem::replace(&mut process.counted, (pool.homes_passed_by, pool.blocks_claimed_again));
+        self.counts.homes_passed_by += pool.homes_passed_by - homes;
+        self.counts.entries_moved += pool.blocks_claimed_again - entries;
     }
 
     /// Runs until there is something to see. An alarm must be set, or this may never return.
@@ -449,7 +474,7 @@ impl<A> Site<A> {
             store: Settings { codec: self.setup.codec(), ..Settings::default() },
         };
         let host = Host::new(config, Time { nanos: self.now });
-        server.process = Some(Process { id, host, timer: Timer::UNSET, members: Vec::new(), counted: 0 });
+        server.process = Some(Process { id, host, timer: Timer::UNSET, members: Vec::new(), counted: (0, 0) });
         self.deliver(id, Input::Timeout, 0);
     }
 
@@ -466,7 +491,7 @@ impl<A> Site<A> {
             unshared: false,
         };
         let running: Vec<Incarnation> = (0..self.servers.len()).filter_map(|host| self.incarnation(host)).collect();
-        let listed = running.iter().copied().filter(|id| self.servers[machine_of(*id)].lapsed_until <= self.now);
+        let listed = running.iter().copied().filter(|id| !self.servers[machine_of(*id)].lapsed.contains(&self.now));
         let all: Vec<Member> = listed.map(member).collect();
         for to in running {
             let cell = Cell::of(to.host, Cell::splits_for(self.setup.hosts, CELL_HOSTS));
@@ -555,6 +580,11 @@ impl<A> Site<A> {
                 self.events
                     .push(now, Event::Input { to: from, input: Input::Computed { tag }, cost: Cost::EVENT.of(0) });
             }
+            Output::Close { connection, .. } => {
+                self.counts.hang_ups += 1;
+                let at = server.driver.work(now, Cost::CLIENT.of(0)) + SOCKET_TIME;
+                self.events.push(at, Event::Notice(Notice::HungUp(connection)));
+            }
             Output::CancelRead { .. } => {}
             other => self.notices.push_back(Notice::Unexpected(format!("{from:?} gave {other:?}"))),
         }
@@ -562,8 +592,9 @@ impl<A> Site<A> {
 
     fn ask_array(&mut self, now: Nanos, call: ArrayCall) {
         self.notices.push_back(Notice::ArrayAsked(call.op.clone()));
+        let burden = self.burden_of(call.from, now);
         let (from, server) = (Some(call.from), &mut self.servers[machine_of(call.from)]);
-        let (bytes, sent) = (Work::of(&call.op).write_bytes, server.driver.work(now, Cost::EVENT.of(0)));
+        let (bytes, sent) = (Work::of(&call.op).write_bytes, server.driver.work(now, Cost::EVENT.of(0)) + burden);
         if bytes == 0 {
             self.events.push(sent + self.network.one_way(), Event::AtArray(call));
         } else {
@@ -588,7 +619,11 @@ impl<A> Site<A> {
         let thread = if lane == Lane::Bulk { &mut server.bulk } else { &mut server.driver };
         let sent = thread.work(now, Cost::SEND.of(bytes));
         let stream = &mut server.streams[machine_of(to)][lane as usize];
-        let arrival = self.network.send(stream, sent, bytes) + server.lag + their_lag;
+        let mut arrival = self.network.send(stream, sent, bytes) + server.lag + their_lag;
+        if self.setup.hardware.is_uneven {
+            arrival += self.burden_of(from, sent) + self.burden_of(to, sent);
+            arrival = self.servers[machine_of(from)].streams[machine_of(to)][lane as usize].hold_until(arrival);
+        }
         let input = Input::Message { from, message };
         let then = match lane {
             _ if !is_up => Event::Input { to: from, input: Input::LinkDown { peer: to }, cost: Cost::EVENT.of(0) },
@@ -596,6 +631,12 @@ impl<A> Site<A> {
             Lane::Log | Lane::Pool => Event::Input { to, input, cost: Cost::RECEIVE.of(bytes) },
         };
         self.transfer(sent, Transfer { from: Some(from), to: Some(to), bytes, time: arrival - sent, then });
+    }
+
+    /// What the host's machine adds to a message at this time.
+    fn burden_of(&mut self, host: Incarnation, time: Nanos) -> Nanos {
+        let machine = machine_of(host).checked_rem(self.burdens.len());
+        machine.map_or(0, |machine| self.burdens[machine].pass(time, &mut self.random) - time)
     }
 
     fn transfer(&mut self, sent: Nanos, transfer: Transfer<A>) {
@@ -615,7 +656,8 @@ impl<A> Site<A> {
         let input = match op {
             Op::Volume(op) => Input::Array { tag, result: self.volumes.perform(op) },
             Op::Folder(op) => {
-                let replaced = u64::from(replaces_peers(&op));
+                let (replaced, has_new_owner) = replacements(&op);
+                self.counts.owners_replaced += has_new_owner;
                 self.counts.peers_replaced += replaced;
                 self.servers[machine_of(from)].traffic.peers_replaced += replaced;
                 Input::Folder { tag, result: self.folders.perform(op) }
@@ -633,14 +675,18 @@ impl<A> Site<A> {
             bytes => self.network.send(stream, leaves, bytes) + Cost::RECEIVE.of(bytes),
         };
         let arrival = arrival + self.array.path_delay(machine_of(from), arrival);
+        let arrival = arrival + self.burden_of(from, self.now);
         let (bytes, time) = (work.read_bytes, arrival - leaves + self.array.detour(machine_of(from)));
         let then = Event::Input { to: from, input, cost: Cost::EVENT.of(bytes) };
         self.transfer(leaves, Transfer { from: None, to: Some(from), bytes, time, then });
     }
 }
 
-fn replaces_peers(op: &FolderOp) -> bool {
-    let FolderOp::SwapHead { from, to, .. } = op else { return false };
+/// Whether it replaces a disk's peers, and whether it replaces its owner with no change of attachments.
+fn replacements(op: &FolderOp) -> (u64, u64) {
+    let FolderOp::SwapHead { from, to, .. } = op else { return (0, 0) };
     let [from, to] = [from, to].map(|name| Head::try_from(name.clone()).expect("hosts write only valid heads"));
-    from.owner() == to.owner() && from.peers() != to.peers()
+    let is_taken =
+        from.owner().zip(to.owner()).is_some_and(|(from, to)| from != to) && from.attachments == to.attachments;
+    ((from.owner() == to.owner() && from.peers() != to.peers()).into(), is_taken.into())
 }

@@ -158,6 +158,10 @@ pub const TABLES: [(&str, &[Column]); 4] = [
             tail("longest stall s", 0.5, 0.5, |seen| {
                 seconds(seen.desktops.iter().map(|desktop| desktop.tally.longest_stall).max().unwrap_or(0))
             }),
+            tail("ordinary stall s", 0.5, 0.5, |seen| {
+                let ordinary = seen.desktops.iter().filter(|desktop| desktop.group == Group::Ordinary);
+                seconds(ordinary.map(|desktop| desktop.tally.longest_stall).max().unwrap_or(0))
+            }),
             tail("read p99 ms", 3.0, 0.3, |seen| seen.latencies.reads.value_at_quantile(0.99) as f64 / 1e3),
             tail("write p99 ms", 10.0, 0.3, |seen| seen.latencies.writes.value_at_quantile(0.99) as f64 / 1e3),
             column("not taken %", 1.0, |seen| {
@@ -181,6 +185,9 @@ pub const TABLES: [(&str, &[Column]); 4] = [
             column("busiest driver %", 2.0, |seen| 100.0 * seen.counts.busiest_driver as f64 / seen.length as f64),
             tail("peer changes", 25.0, 0.3, |seen| seen.counts.peers_replaced as f64),
             tail("home changes", 25.0, 0.5, |seen| seen.counts.homes_passed_by as f64),
+            tail("owner changes", 25.0, 0.5, |seen| seen.counts.owners_replaced as f64),
+            tail("k entries moved", 25.0, 0.5, |seen| seen.counts.entries_moved as f64 / 1e3),
+            tail("hang-ups", 10.0, 0.5, |seen| seen.counts.hang_ups as f64),
         ],
     ),
     (
