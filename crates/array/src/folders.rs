@@ -5,9 +5,6 @@ use crate::read_buffers::Admission;
 use crate::{Array, Backend, Error, until_reachable};
 use blockpool_block::{FolderError, FolderOp, FolderReply, FolderResult, Payload, VolumeId};
 
-/// The longest read or write of a folder's file.
-pub const MOST_FOLDER_BYTES: usize = 64 << 20;
-
 impl Array {
     /// Waits for an array that is away. An operation that changes anything is then sent once.
     ///
@@ -57,13 +54,5 @@ impl Array {
         let disk = op.folder().map_or(0, |folder| folder.disk().0);
         let op = op.clone();
         self.on_thread(VolumeId(disk), direction, admission, move || files.folder(&op)).await
-    }
-}
-
-/// For an error that `op` has met after it was sent. A change may have landed, so nothing may repeat it.
-pub(crate) fn after_sending(op: &FolderOp, error: Error) -> Error {
-    match error {
-        Error::Unreachable(_) | Error::NoMarker(_) if !op.only_looks() => Error::Failed(error.to_string()),
-        other => other,
     }
 }

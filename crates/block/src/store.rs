@@ -1,22 +1,10 @@
 //! The content store: one copy of each block, whether dirty, mirrored or clean.
 
-use crate::table::Table;
+use crate::table::{Role, STORED_BLOCK_BYTES, Table};
 use crate::{BLOCK_BYTES, Block, Fingerprint, Random, Time};
 use std::cell::RefCell;
 use std::ops::Deref;
 use std::rc::Rc;
-
-/// What one stored block takes: its bytes, its fingerprint, the allocator's header, and its place in every table.
-pub const STORED_BLOCK_BYTES: usize = BLOCK_BYTES + 128;
-
-/// Why a clean block is in the store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    /// The pool's one copy that the directory lists, as far as this host knows.
-    Primary,
-    /// A disposable copy of a block whose primary is elsewhere.
-    Cached,
-}
 
 /// A handle on one host's store. The pool and the log each hold one.
 #[derive(Clone)]

@@ -1,7 +1,7 @@
 //! Inside the content store: its slots, their index, and the division of memory.
 
 use crate::eviction::{Eviction, Policy, Slot, Standing};
-use crate::{Block, Fingerprint, Random, Role, STORED_BLOCK_BYTES, mix};
+use crate::{BLOCK_BYTES, Block, Fingerprint, Random, mix};
 use hashbrown::HashTable;
 
 /// Local copies may fill all memory that nothing else wants, and are sure of this part of what is left for clean blocks.
@@ -310,3 +310,15 @@ impl Table {
         std::mem::replace(&mut entry.block, Block::ZERO)
     }
 }
+
+/// Why a clean block is in the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// The pool's one copy that the directory lists, as far as this host knows.
+    Primary,
+    /// A disposable copy of a block whose primary is elsewhere.
+    Cached,
+}
+
+/// What one stored block takes: its bytes, its fingerprint, the allocator's header, and its place in every table.
+pub const STORED_BLOCK_BYTES: usize = BLOCK_BYTES + 128;

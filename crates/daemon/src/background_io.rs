@@ -6,6 +6,7 @@ use super::array_watch::{Probe, Probed};
 use super::compute::Compute;
 use super::fence_agent::FenceAgent;
 use super::mailbox::{Event, Mailbox};
+use super::metrics::BackgroundStats;
 use super::progress::LocalRecords;
 use blockpool_array::{Array, Operation, Outcome};
 use blockpool_block::{ArrayOp, BLOCK_BYTES, DiskId, Folder, FolderOp, Incarnation};
@@ -19,15 +20,6 @@ use rustls::ClientConfig;
 use std::sync::Arc;
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct BackgroundStats {
-    pub array_reads: u64,
-    pub array_writes: u64,
-    pub array_others: u64,
-    pub array_errors: u64,
-    pub etcd_failures: u64,
-}
 
 pub struct BackgroundIo {
     pub me: Incarnation,

@@ -1,7 +1,7 @@
 //! Joining the cluster, and leaving it.
 
 use super::addresses::Addresses;
-use super::background_io::{BackgroundIo, BackgroundStats};
+use super::background_io::BackgroundIo;
 use super::catalog::Catalog;
 use super::compute::Compute;
 use super::copies::{self, Tracer};
@@ -15,11 +15,12 @@ use super::lingering::linger;
 use super::listeners::Listeners;
 use super::lost_indexes::{self, MendIndex};
 use super::mailbox::{Event, Mailbox};
+use super::metrics::{BackgroundStats, Stranded};
 use super::migrations::Migrations;
 use super::progress::LocalRecords;
 use super::recovery::Presence;
 use super::revocations::Revocations;
-use super::sweeper::{Stranded, Sweeper};
+use super::sweeper::Sweeper;
 use super::users::Users;
 use super::{idle_users, image_list, managed, metrics, name, process, progress};
 use anyhow::{Context, anyhow};

@@ -6,6 +6,7 @@
 
 use super::fence_agent::FenceAgent;
 use super::mailbox::{Event, Mailbox};
+use super::metrics::Stranded;
 use blockpool_array::Array;
 use blockpool_array::LOW_ROOM_BYTES;
 use blockpool_block::{Cell, DiskId, Folder, FolderOp, FolderReply, HostId, Incarnation, Map, SessionId, Set};
@@ -47,9 +48,6 @@ pub struct Sweeper {
     pub mailbox: Mailbox,
     pub stranded: watch::Sender<Stranded>,
 }
-
-/// How many attachments each host has that is not a member, by its name.
-pub type Stranded = BTreeMap<String, usize>;
 
 type Disks = Vec<(DiskId, Head)>;
 

@@ -57,7 +57,7 @@ fn as_frame(frame: &[u8]) -> Result<u64, Error> {
 }
 
 fn after_checkpoint(body: &[u8]) -> Result<u64, Error> {
-    let (mut log, leaf) = (Vec::new(), &crate::samples::map_page()[0]);
+    let (mut log, leaf) = (Vec::new(), &sample_map_pages()[0]);
     let first = append(&mut log, &[&[0, 0], &checkpoint(leaf)[..]].concat());
     let trail = postcard::to_stdvec(&[first][..]).expect("writing to memory can't fail");
     let second = append(&mut log, &[&[1], &trail[..], body].concat());
@@ -75,7 +75,7 @@ fn with_root(input: &[u8]) -> Result<u64, Error> {
     // A branch's child may be the leaf that follows it.
     let mut pages = input[1..].to_vec();
     pages.resize(pages.len().next_multiple_of(BLOCK_BYTES), 0);
-    exercise(&log, &[&pages, &crate::samples::map_page()[0][1..]].concat(), position)
+    exercise(&log, &[&pages, &sample_map_pages()[0][1..]].concat(), position)
 }
 
 /// A page that covers the first 64 blocks.
@@ -140,6 +140,13 @@ fn exercise(log: &[u8], pages: &[u8], position: Position) -> Result<u64, Error> 
         }
         blockpool_store::delete_unneeded(array, epoch, writer.view()).await.map(|_| sound as u64)
     })
+}
+
+/// A leaf with zeros, zeros at home and a stored block, and a branch above it. Each comes after its height.
+pub fn sample_map_pages() -> Vec<Vec<u8>> {
+    let stored = [&[0, 4][..], &blockpool_block::Fingerprint::of(&STORED_BLOCK).0, &[0, 0, 0, 0, 0x80, 0x20]].concat();
+    let leaf = [&[1, 1, 0, 3, 0, 0, 30, 0, 1, 33][..], &stored].concat();
+    vec![[&[0], &leaf[..]].concat(), [&[1, 1], &child(4096, &leaf)[..]].concat()]
 }
 
 #[cfg(test)]

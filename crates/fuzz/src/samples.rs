@@ -1,6 +1,7 @@
 //! Well-formed inputs, for mutation to start from.
 
-use crate::folder::{STORED_BLOCK, STORED_FRAME, checkpoint, child, layer};
+pub use crate::folder::sample_map_pages as map_page;
+use crate::folder::{STORED_BLOCK, STORED_FRAME, checkpoint, layer};
 use blockpool_array::manifests::Manifest;
 use blockpool_block::{DiskId, DiskRecord, Fingerprint, Image, ImageId, Volume, VolumeId};
 use blockpool_nbd::{Command, ReplyStyle, Request};
@@ -42,13 +43,6 @@ pub fn nbd_client() -> Vec<Vec<u8>> {
 pub fn head() -> Vec<Vec<u8>> {
     let with = |set: &[(usize, u8)]| (0..146).map(|at| set.iter().find(|it| it.0 == at).map_or(0, |it| it.1)).collect();
     vec![with(&[]), with(&[(8, 255)]), with(&[(8, 2), (12, 1), (20, 2), (81, 1), (89, 9)])]
-}
-
-/// A leaf with zeros, zeros at home and a stored block, and a branch above it. Each comes after its height.
-pub fn map_page() -> Vec<Vec<u8>> {
-    let stored = [&[0, 4][..], &Fingerprint::of(&STORED_BLOCK).0, &[0, 0, 0, 0, 0x80, 0x20]].concat();
-    let leaf = [&[1, 1, 0, 3, 0, 0, 30, 0, 1, 33][..], &stored].concat();
-    vec![[&[0], &leaf[..]].concat(), [&[1, 1], &child(4096, &leaf)[..]].concat()]
 }
 
 /// The bodies of a batch, a checkpoint and a rescue, and a compressed block.

@@ -59,7 +59,7 @@ pub enum AttachMode {
 pub struct Attached {
     /// At the host's Unix socket. It names `DISK@NAME` if the attachment has a name.
     pub uri: String,
-    #[serde(with = "token_as_text")]
+    #[serde(with = "super::token_as_text")]
     pub token: Token,
     /// `DISK@TOKEN`.
     pub export: String,
@@ -195,17 +195,4 @@ fn explain(disk: &str, refusal: Refusal) -> String {
         Refusal::ChangedSince => "discard that memory, and start the VM afresh".into(),
     };
     format!("{refusal}; {remedy}")
-}
-
-pub(crate) mod token_as_text {
-    use blockpool_block::Token;
-    use serde::{Deserialize, Deserializer, Serializer, de};
-
-    pub fn serialize<S: Serializer>(token: &Token, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(token)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Token, D::Error> {
-        String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
-    }
 }

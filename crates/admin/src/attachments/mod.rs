@@ -4,4 +4,5 @@ pub(crate) mod attach;
 pub(crate) mod in_use;
 pub(crate) mod readers;
 pub(crate) mod starts;
+pub(crate) mod token_as_text;
 pub(crate) mod vms;

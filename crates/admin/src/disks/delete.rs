@@ -3,7 +3,8 @@
 //! Each step can be seen on the array or in etcd, so running the command again goes on from there. None needs room.
 
 use crate::disks::discard::{Force, Guard, Loss, may_discard};
-use crate::disks::last_head::{Heads, heir_of};
+use crate::disks::heads::Heads;
+use crate::disks::last_head::heir_of;
 use crate::names::claims::{Settled, busy};
 use crate::{Operator, first_failure, no_such_disk, notice};
 use anyhow::{Context, Result, bail, ensure};

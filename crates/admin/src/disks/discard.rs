@@ -5,7 +5,7 @@
 
 use crate::attachments::in_use::{ANSWER_TO_DISCARD_WITHIN, ANSWER_TO_START_WITHIN, InUse, User};
 use crate::attachments::readers::HostsReader;
-use crate::disks::last_head::Heads;
+use crate::disks::heads::Heads;
 use crate::folders::{Storage, open_at_end};
 use crate::hosts::contacts::name_of;
 use crate::stored::own_snapshot_for;

@@ -68,3 +68,22 @@ impl<'a> Glance<'a> {
         timeout(ANSWER_WITHIN, question).await.inspect_err(|_| self.is_silent.store(true, Ordering::Relaxed)).ok()
     }
 }
+
+/// A disk's head, as the array and etcd had it.
+#[derive(Clone)]
+pub(crate) struct Heads {
+    /// None if the folder is lost, or its head has a name that is no head's.
+    pub on_array: Option<Head>,
+    pub witnessed: Option<Head>,
+}
+
+impl Heads {
+    pub fn newest(&self) -> Option<&Head> {
+        self.current().or(self.witnessed.as_ref())
+    }
+
+    /// None unless the array has the newest (S7).
+    pub fn current(&self) -> Option<&Head> {
+        self.on_array.as_ref().filter(|head| !self.witnessed.as_ref().is_some_and(|it| it.supersedes(head.epoch)))
+    }
+}

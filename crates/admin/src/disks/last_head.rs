@@ -5,6 +5,7 @@
 
 use crate::Operator;
 use crate::disks::discard::MayDiscard;
+use crate::disks::heads::Heads;
 use crate::hosts::contacts::name_of;
 use anyhow::{Context, Result, bail};
 use blockpool_block::{Attachment, DiskId, FolderError, FolderOp, FolderReply, SessionId, VolumeId};
@@ -17,25 +18,6 @@ use tokio::time::timeout;
 const FENCE_WITHIN: Duration = Duration::from_secs(10);
 /// About what a write takes on a busy array.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
-
-/// A disk's head, as the array and etcd had it.
-#[derive(Clone)]
-pub(crate) struct Heads {
-    /// None if the folder is lost, or its head has a name that is no head's.
-    pub on_array: Option<Head>,
-    pub witnessed: Option<Head>,
-}
-
-impl Heads {
-    pub fn newest(&self) -> Option<&Head> {
-        self.current().or(self.witnessed.as_ref())
-    }
-
-    /// None unless the array has the newest (S7).
-    pub fn current(&self) -> Option<&Head> {
-        self.on_array.as_ref().filter(|head| !self.witnessed.as_ref().is_some_and(|it| it.supersedes(head.epoch)))
-    }
-}
 
 /// The volume that a release has found to hold the whole disk, if this last head is a release's. That identity is the
 /// head's nonce, so one rename both ends the disk and says which volume stays. A delete's nonce names no volume.

@@ -107,7 +107,7 @@ pub struct DiskRow {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct AttachmentRow {
-    #[serde(with = "crate::attachments::attach::token_as_text")]
+    #[serde(with = "crate::attachments::token_as_text")]
     pub token: Token,
     pub host: String,
     pub state: AttachmentState,

@@ -4,7 +4,8 @@
 //! opened since, so no write can be missing. Until that rename the disk is as it was.
 
 use crate::disks::discard::{Loss, may_discard};
-use crate::disks::last_head::{Heads, heir_of};
+use crate::disks::heads::Heads;
+use crate::disks::last_head::heir_of;
 use crate::folders::{compare_home, copy_to_volume, open_closed};
 use crate::names::claims::{Settled, busy};
 use crate::{Operator, notice};

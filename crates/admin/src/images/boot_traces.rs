@@ -1,7 +1,7 @@
 //! Images' trace volumes, as the operator's commands see them. Hosts fill them by themselves.
 
 use crate::Operator;
-use crate::site::array::make_anew;
+use crate::on_array::make_anew;
 use anyhow::Result;
 use blockpool_array::Error;
 use blockpool_block::{BLOCK_BYTES, Volume, VolumeId};

@@ -4,7 +4,7 @@ use crate::Operator;
 use crate::folders::Filling;
 use crate::images::warm::ANSWER_WITHIN;
 use crate::names::manifests::next_name;
-use crate::site::array::make_anew;
+use crate::on_array::make_anew;
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::Holes;
 use blockpool_array::manifests::{self, Manifest};

@@ -7,7 +7,7 @@
 //! The memory is one small volume for each name, which holds the fingerprint of the content. It lies on the array, so it
 //! outlives etcd. It is written before the image is published, so deleting the image needs no room.
 
-use crate::site::array::make_anew;
+use crate::on_array::make_anew;
 use anyhow::{Context, Result, ensure};
 use blockpool_array::Array;
 use blockpool_block::{BLOCK_BYTES, Block, Fingerprint, Image, OWN_VOLUME_PREFIX, Volume, VolumeId};

@@ -1,11 +1,10 @@
 //! Giving the array to this cluster (R19).
 
-use crate::notice;
 use crate::site::recover::{disk_folders, take_array};
 use anyhow::{Result, bail, ensure};
 use blockpool_array::notices::Notices;
-use blockpool_array::{Access, Adoption, Array, ArrayConfig, Error, manifests};
-use blockpool_block::{ClusterId, Volume, VolumeId};
+use blockpool_array::{Array, ArrayConfig, manifests};
+use blockpool_block::ClusterId;
 use blockpool_cluster::etcd::{Etcd, Succession, Vacancy};
 use blockpool_config::Config;
 
@@ -106,26 +105,4 @@ async fn ensure_empty(array: &Array) -> Result<()> {
          with an empty etcd, as docs/recovery.md says"
     );
     Ok(())
-}
-
-/// Makes one of blockpool's own volumes, in the place of whatever has its identity. Another file that has its name is
-/// moved aside (R26).
-pub(crate) async fn make_anew(array: &Array, volume: &Volume) -> Result<(), Error> {
-    array.delete(&volume.name, volume.id).await?;
-    // Nothing says that its content is current.
-    if array.has(&volume.name).await? {
-        let Adoption { volume: stranger, others } =
-            array.adopt(&volume.name, VolumeId(rand::random()), Access::ReadOnly).await?;
-        // Another command has just made it.
-        if others.contains(&volume.id) {
-            return array.release(&stranger.name, stranger.id).await.map(drop);
-        }
-        let aside = Volume::new(format!("{volume}.{}", stranger.id), VolumeId(rand::random()), stranger.size_bytes);
-        array.create_unnamed(&aside, Some(&stranger)).await?;
-        array.give_name(&aside).await?;
-        array.release(&aside.name, aside.id).await?;
-        notice(&format!("a file that had the name {volume} is kept as {aside}"));
-        array.delete(&stranger.name, stranger.id).await?;
-    }
-    array.create(volume).await
 }

@@ -4,8 +4,8 @@ pub mod command;
 mod connections;
 mod folder_link;
 
-use crate::folders::after_sending;
 use crate::manifests::ManifestName;
+use crate::retries::after_sending;
 use crate::{Access, Adoption, Change, Draft, Error, Mishap, marker, until_reachable, within};
 use blockpool_block::{ClusterId, FolderError, FolderOp, FolderReply, SessionId, Volume, VolumeId};
 use blockpool_nbd::{Client, ClientError, MAX_PAYLOAD_BYTES, NegotiationError, Pending};

@@ -36,7 +36,7 @@ pub fn usage_error(error: &clap::Error) -> ExitCode {
     let said: Vec<String> = said.map(|part| one_line(part.trim_start_matches("error:"))).collect();
     eprintln!("blockpool: {}; see --help", said.join("; "));
     // Not clap's 2, which monitoring would take for a critical status.
-    ExitCode::from(super::status::UNKNOWN)
+    ExitCode::from(UNKNOWN)
 }
 
 pub fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
@@ -130,3 +130,6 @@ fn disk_cells(row: &DiskRow) -> [String; 12] {
         notes.into_iter().flatten().collect::<Vec<_>>().join("; "),
     ]
 }
+
+/// Exit codes follow the convention of Nagios and its heirs.
+pub const UNKNOWN: u8 = 3;

@@ -9,9 +9,6 @@ use blockpool_config::Config;
 use std::io::IsTerminal;
 use std::process::ExitCode;
 
-/// Exit codes follow the convention of Nagios and its heirs.
-pub const UNKNOWN: u8 = 3;
-
 pub async fn run(config: &Config, watch: bool, json: bool) -> Result<ExitCode> {
     let operator = Operator::connect(config).await.map_err(with_effects)?;
     if watch {

@@ -2,8 +2,12 @@
 
 use super::client::{decode, encode, get, put, unchanged};
 use super::endpoints::ONE_ROUND;
-use super::{Etcd, EtcdError, HostEntry, LiveHost, keys};
+use super::{Etcd, EtcdError, HostEntry, keys};
+use blockpool_block::{Member, VisitId};
+use blockpool_host::Release;
 use etcd_client::{Client, Compare, CompareOp, LeaseKeepAliveStream, LeaseKeeper, PutOptions, TxnOp};
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
@@ -141,4 +145,22 @@ pub(super) async fn renew(mut client: Client, lease: i64) -> Result<Option<Renew
 pub(super) async fn revoke(etcd: &Etcd, lease: i64) {
     let revoke = |mut client: Client| async move { Ok(client.lease_revoke(lease).await?) };
     let _ = etcd.endpoints.call(ONE_ROUND, revoke).await;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LiveHost {
+    pub member: Member,
+    pub name: String,
+    pub address: SocketAddr,
+    /// The latest visit that etcd had when it started, which is usually its own (R19).
+    pub visit: Option<VisitId>,
+    #[serde(default)]
+    pub release: Release,
+}
+
+impl LiveHost {
+    /// As this program sees it: a host whose pool has another version shares nothing with it.
+    pub fn as_member(&self) -> Member {
+        Member { unshared: self.member.unshared || self.release.pool != Release::OWN.pool, ..self.member.clone() }
+    }
 }

@@ -3,14 +3,11 @@
 use super::cells::Merger;
 use super::client::{decode, get};
 use super::endpoints::ONE_ROUND;
-use super::lease::{self, Lease};
+use super::lease::{self, Lease, LiveHost};
 use super::{Etcd, EtcdError, keys};
-use blockpool_block::{Cell, HostId, Incarnation, Member, VisitId};
-use blockpool_host::Release;
+use blockpool_block::{Cell, HostId, Incarnation};
 use etcd_client::{Client, EventType, KeyValue, WatchOptions, WatchResponse};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
@@ -25,24 +22,6 @@ const COALESCE_PER_HOST: Duration = Duration::from_micros(300);
 const GRACE: Duration = Duration::from_secs(1);
 const GRACE_PER_HOST: Duration = Duration::from_millis(8);
 const RETRY_AFTER: Duration = Duration::from_millis(300);
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LiveHost {
-    pub member: Member,
-    pub name: String,
-    pub address: SocketAddr,
-    /// The latest visit that etcd had when it started, which is usually its own (R19).
-    pub visit: Option<VisitId>,
-    #[serde(default)]
-    pub release: Release,
-}
-
-impl LiveHost {
-    /// As this program sees it: a host whose pool has another version shares nothing with it.
-    pub fn as_member(&self) -> Member {
-        Member { unshared: self.member.unshared || self.release.pool != Release::OWN.pool, ..self.member.clone() }
-    }
-}
 
 /// The members of one cell, in order of id.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -7,10 +7,8 @@ mod server;
 pub use requests::RequestStats;
 pub use server::serve;
 
-use super::background_io::BackgroundStats;
 use super::former_owners::Unfenced;
 use super::process::Usage;
-use super::sweeper::Stranded;
 use blockpool_block::{DiskId, VolumeName};
 use blockpool_cluster::links::{HostStatus, LinkStats};
 use std::collections::BTreeMap;
@@ -49,3 +47,15 @@ impl ClientStats {
         self
     }
 }
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BackgroundStats {
+    pub array_reads: u64,
+    pub array_writes: u64,
+    pub array_others: u64,
+    pub array_errors: u64,
+    pub etcd_failures: u64,
+}
+
+/// How many attachments each host has that is not a member, by its name.
+pub type Stranded = BTreeMap<String, usize>;

@@ -1,10 +1,10 @@
 //! Serves the page over HTTP. Anybody may ask, so each connection gets one small request and little time.
 
 use super::Scrape;
+use super::Stranded;
 use crate::acceptor::{Heard, accept_forever};
 use crate::former_owners::FormerOwners;
 use crate::mailbox::{Event, Mailbox};
-use crate::sweeper::Stranded;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;

@@ -2,7 +2,7 @@
 
 use crate::trial::model::tamper::Tamperer;
 use crate::trial::model::verdict::{Verdict, Violation};
-use crate::trial::play::steering::Ending;
+use crate::trial::play::goals::Ending;
 use crate::trial::play::world::World;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -1,6 +1,6 @@
 //! Looks at the array behind the hosts' backs: at each head that lands, and at what a folder alone gives.
 
-use super::steering::Ending;
+use super::goals::Ending;
 use super::world::World;
 use crate::trial::model::content::{BLOCKS, CELLS, Value, original, values_of};
 use crate::trial::model::history::{Floor, Source};

@@ -1,6 +1,6 @@
 //! Once the faults have ended, everything must go on, and then come to rest.
 
-use super::steering::Ending;
+use super::goals::Ending;
 use super::world::World;
 use crate::trial::model::content::{CELLS, Kind};
 use crate::trial::model::subject::{Guest, Role};

@@ -1,6 +1,6 @@
 //! A manager of VMs and an operator. Their commands overlap, and may be late or repeated.
 
-use super::steering::Ending;
+use super::goals::Ending;
 use super::world::{Finished, World};
 use crate::trial::model::content::{BLOCKS, CELLS, Kind, Value, image, original};
 use crate::trial::model::history::Source;

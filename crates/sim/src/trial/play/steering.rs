@@ -1,5 +1,6 @@
 //! Steers a trial towards an ending that chance reaches too rarely for a test, and that the checks once misjudged.
 
+use super::goals::Ending;
 use super::world::World;
 use crate::trial::model::plan::Fault;
 use crate::trial::model::verdict::Checked;
@@ -9,27 +10,6 @@ use std::time::Duration;
 
 /// A rename is held up only this late in the faults, so that no other is likely to overtake it.
 const HOLD_RENAMES_FOR: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ending {
-    /// After the array has gone back, a reopen keeps a living holder's log.
-    KeptLog,
-    /// A dead host's rename lands after the faults, and names only dead holders.
-    LateRename,
-    /// The last upkeep meets a session that was fenced before.
-    FencedUpkeep,
-}
-
-impl Ending {
-    /// What a trial that has reached it counts.
-    pub fn name(self) -> &'static str {
-        match self {
-            Ending::KeptLog => "reopen that keeps a holder's log",
-            Ending::LateRename => "reopen after a late rename",
-            Ending::FencedUpkeep => "last upkeep under a fenced session",
-        }
-    }
-}
 
 impl World {
     /// The operator doesn't wait for the holders to die.

@@ -1,7 +1,7 @@
 //! All of a trial's state, and its events in order of time.
 
+use super::goals::Ending;
 use super::mount::Mount;
-use super::steering::Ending;
 use crate::trial::model::array::Array;
 use crate::trial::model::dice::Dice;
 use crate::trial::model::image::{Blocks, StoredImage};

@@ -3,67 +3,29 @@
 //!
 //! A mark stops no write. Writes end only by landing, or with their machine's power.
 
+mod state;
 mod threads;
+mod turn;
 mod writer;
 
+pub(crate) use state::Mount;
 pub(super) use writer::Request;
 
 use super::world::World;
 use crate::site::machine_of;
 use crate::trial::model::plan::Scene;
-use crate::trial::model::verdict::{Checked, Verdict};
 use blockpool_array::Error;
-use blockpool_array::fencing::{self, ALL_SESSIONS, Answering, Boot, Clock, Holder, LOOK_EVERY, StandIn, WriterId};
-use blockpool_block::{ArrayError, ArrayOp, ArrayReply, ArrayResult, Incarnation, Map, SessionId, Set, VolumeId};
-use std::collections::BTreeMap;
+use blockpool_array::fencing::{self, ALL_SESSIONS, Answering, Clock, Holder, LOOK_EVERY, StandIn, WriterId};
+use blockpool_block::{ArrayError, ArrayOp, ArrayReply, ArrayResult, Incarnation, SessionId};
 use std::rc::Rc;
 use std::time::Duration;
 use threads::Process;
-use writer::{Files, Kernel, Writer};
+use writer::{Files, Writer};
 
 /// It is shorter than in the daemon, so that a holder is found silent in short faults.
 const GRACE: Duration = Duration::from_secs(1);
 /// How long the operator takes to deal with writes that no daemon can account for.
 const OPERATOR_TAKES: Duration = Duration::from_secs(8);
-
-#[derive(Default)]
-pub(crate) struct Mount {
-    writers: BTreeMap<u64, Rc<Writer>>,
-    /// As on a cluster file system, and not on NFS. It is chosen when the first writer starts.
-    writes_end_with_process: Option<bool>,
-    /// By machine. The thread that settles its earlier writers ends when this is replaced.
-    settling: Map<usize, Rc<()>>,
-    reboots: Map<usize, u32>,
-    /// The machines that have died as a whole. What they had sent may land until they are reported off, or start again.
-    dark: Set<usize>,
-    /// For each session that a fence has answered for, the volumes that it said the session could still change.
-    may_change: Map<SessionId, Vec<VolumeId>>,
-}
-
-impl Mount {
-    /// Call as a write reaches its volume.
-    pub fn check_fence(&self, session: SessionId, volume: VolumeId) -> Checked {
-        let may_land = self.may_change.get(&session).is_none_or(|volumes| volumes.contains(&volume));
-        Verdict::BrokenFence.unless(may_land, || format!("{session:?} writes {volume:?} after its fence"))
-    }
-
-    fn writer_of(&self, session: SessionId) -> Rc<Writer> {
-        self.writers[&WriterId::of(session).0.0].clone()
-    }
-
-    fn writers_on(&self, machine: usize) -> Vec<Rc<Writer>> {
-        self.writers.values().filter(|writer| writer.machine() == machine).cloned().collect()
-    }
-
-    fn running_writer_of(&self, daemon: Incarnation) -> Option<Rc<Writer>> {
-        self.writers.values().find(|writer| writer.daemon == daemon && writer.is_running()).cloned()
-    }
-
-    fn kernel(&self, machine: usize) -> Kernel {
-        let id = self.reboots.get(&machine).unwrap_or(&0).to_string();
-        Kernel { boot: Boot { machine: machine.to_string(), id }, writers: self.writers_on(machine) }
-    }
-}
 
 /// Requests.
 impl World {

@@ -1,13 +1,13 @@
 //! The threads that run the fencing protocol. Each is a future, which stops at every sleep, and before and after every
 //! request to the mount.
 
+use super::turn::Turn;
 use crate::site::machine_of;
 use crate::trial::model::plan::Fault;
 use crate::trial::play::world::World;
-use blockpool_array::fencing::{Clock, WriterId};
+use blockpool_array::fencing::WriterId;
 use blockpool_block::{Incarnation, Time};
 use std::cell::Cell;
-use std::io;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{self, Poll, Waker};
@@ -29,53 +29,6 @@ struct Thread {
     process: Process,
     turn: Rc<Turn>,
     future: Pin<Box<dyn Future<Output = Ending>>>,
-}
-
-/// What the simulator tells a thread at each of its turns, and what the thread then waits for.
-#[derive(Default)]
-pub struct Turn {
-    now: Cell<Time>,
-    mount_fails: Cell<bool>,
-    chance: Cell<u64>,
-    /// None if it waits for the mount.
-    sleeps_for: Cell<Option<Duration>>,
-}
-
-impl Turn {
-    /// The server does `request` at one moment while the caller waits. A request that fails may have been done.
-    pub async fn on_mount<T>(&self, request: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        for_one_turn(self, None).await;
-        self.check_mount()?;
-        let result = request();
-        for_one_turn(self, None).await;
-        self.check_mount().and(result)
-    }
-
-    /// A number below 100, drawn anew for each turn.
-    pub fn chance(&self) -> u64 {
-        self.chance.get()
-    }
-
-    fn check_mount(&self) -> io::Result<()> {
-        if self.mount_fails.get() { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
-    }
-}
-
-impl Clock for Turn {
-    fn now(&self) -> Duration {
-        self.now.get().since(Time::default())
-    }
-
-    async fn sleep(&self, span: Duration) {
-        for_one_turn(self, Some(span)).await;
-    }
-}
-
-async fn for_one_turn(turn: &Turn, sleeps_for: Option<Duration>) {
-    turn.sleeps_for.set(sleeps_for);
-    let mut has_waited = false;
-    std::future::poll_fn(|_| if std::mem::replace(&mut has_waited, true) { Poll::Ready(()) } else { Poll::Pending })
-        .await;
 }
 
 impl World {

@@ -1,6 +1,6 @@
 //! A writer process, its marks on the mount, and what its machine knows of it.
 
-use super::threads::Turn;
+use super::turn::Turn;
 use crate::site::machine_of;
 use blockpool_array::fencing::{Boot, Counter, Holder, Machine, Marks, Permit, Target, Unfinished, WriterId, Writes};
 use blockpool_block::{Incarnation, SessionId, VolumeId};
