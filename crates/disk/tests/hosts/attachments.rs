@@ -165,7 +165,7 @@ fn a_write_that_may_have_landed_is_not_refused_but_its_connection_is_closed() {
     rig.attach(1, disk);
     rig.cut_off([]);
     rig.run(5);
-    assert!(rig.take_reply(write).is_none() && rig.guests.closed == [(guest.connection, HangUp::Revoked)]);
+    assert!(rig.take_reply(write).is_none() && rig.guests.closed == [(guest.connection, HangUp::WritesInDoubt)]);
 }
 
 #[test]
