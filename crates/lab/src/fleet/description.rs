@@ -33,6 +33,7 @@ pub fn write(init: Init) -> Result<()> {
         init;
     let usual = Setup::new(scenario, against, init.overrides.scale(scenario)?);
     let (seed, conditions, programs) = (init.seed.unwrap_or(usual.seed), init.conditions, init.programs);
+    let seed = conditions.mark(seed);
     let setup = Setup { seed, conditions, programs, index: init.index, settings: init.settings, ..usual };
     setup.check()?;
     let failure_domains = init.failure_domains.unwrap_or(hosts_on.len());

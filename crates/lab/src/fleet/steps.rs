@@ -15,7 +15,7 @@ use crate::desktops::{Assignment, Outcome, Plan};
 use crate::json_file;
 use crate::scenario::generators::{Generators, ledgers};
 use crate::scenario::progress::progress_bar;
-use crate::scenario::start::{ArrayReads, pass_night};
+use crate::scenario::start::{ArrayReads, give_notice, pass_night};
 use crate::scenario::volumes::Volumes;
 use crate::scenario::watch::{Readings, Watch};
 use crate::scenario::{LEAD, Observation, Report, Start, figures};
@@ -91,6 +91,7 @@ impl Machine {
         if self.lab.is_here(Node::Array) {
             self.lab.wait_for_all_hosts()?;
         }
+        give_notice(&self.description.setup);
         Ok(SystemTime::now() + LEAD)
     }
 
@@ -163,10 +164,16 @@ pub fn prepare(dir: &Path, earlier: bool) -> Result<()> {
     match setup.conditions.start {
         Start::Cold | Start::Overnight => volumes.create_images(setup)?,
         Start::Rollout => volumes.create_new_versions(setup)?,
-        Start::Warm | Start::Restart => {}
+        Start::Warm | Start::Restart | Start::SecondMorning | Start::Rehearsed => {}
     }
     volumes.create_disks(&machine.description.desktops()?)?;
-    if setup.conditions.start == Start::Overnight { pass_night(&machine.lab) } else { Ok(()) }
+    if setup.conditions.start == Start::Overnight {
+        pass_night(&machine.lab)?;
+    }
+    if !setup.conditions.start.restarts_hosts() {
+        give_notice(setup);
+    }
+    Ok(())
 }
 
 pub fn play(play: &Play) -> Result<()> {
@@ -182,7 +189,7 @@ pub fn play(play: &Play) -> Result<()> {
     }
     let (generators, count) = machine.prepare_generators(play, &desktops)?;
     let mut start = SystemTime::UNIX_EPOCH + Duration::try_from_secs_f64(play.start_at)?;
-    if !play.earlier && description.setup.conditions.start == Start::Restart {
+    if !play.earlier && description.setup.conditions.start.restarts_hosts() {
         start = machine.restart_hosts(start)?;
     }
     let (outcome, watched) = std::thread::scope(|scope| {

@@ -27,9 +27,6 @@ pub struct Run {
     /// Decides the content, the images' layouts and the order of power-on [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
-    /// All content compresses 2.2 times, as real content does. Segments then take room on this machine's disk
-    #[arg(long)]
-    compressible: bool,
     /// Also write the report here, with the series that charts are drawn from
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -69,9 +66,8 @@ impl Run {
             pass_to_lab_in(programs)?;
         }
         let usual = Setup::new(self.scenario, self.against, self.overrides.scale(self.scenario)?);
-        let seed = self.seed.unwrap_or(usual.seed);
         let setup = Setup {
-            seed: if self.compressible { crate::content::compressible(seed) } else { seed },
+            seed: self.conditions.mark(self.seed.unwrap_or(usual.seed)),
             backend: self.backend,
             conditions: self.conditions,
             index: self.index,

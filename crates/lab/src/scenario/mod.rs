@@ -2,6 +2,7 @@
 
 pub mod burst;
 pub mod cli;
+mod conditions;
 pub mod demo;
 mod faults;
 pub mod figures;
@@ -23,11 +24,11 @@ pub mod volumes;
 pub mod watch;
 mod work;
 
+pub use conditions::{Conditions, Start};
 pub use indexes::Coverage;
 pub use report::{Findings, Report};
 pub use rig::{LEAD, Observation, Setup};
 pub use scale::{Overrides, Scale};
-pub use start::{Conditions, Start};
 
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};

@@ -39,6 +39,9 @@ pub struct Report {
     pub start: Option<Start>,
     #[serde(default)]
     pub vary: bool,
+    /// The other conditions, as they are given on the command line.
+    #[serde(default, rename = "conditions", skip_serializing_if = "String::is_empty")]
+    pub further: String,
     /// Absent in reports from before images had an index.
     pub index: Option<Coverage>,
     pub seed: u64,
@@ -52,12 +55,25 @@ pub struct Report {
 impl Report {
     pub fn new(setup: &Setup, findings: Findings) -> Report {
         let Setup { scenario, against, backend, conditions, seed, .. } = *setup;
+        let further = conditions.further();
         let is_changed = !setup.settings.is_empty() || conditions.earlier_desktops.is_some();
-        let scaled = setup.scale != Scale::of(scenario) || is_changed || crate::content::is_compressible(seed);
+        let scaled = setup.scale != Scale::of(scenario) || is_changed || !further.is_empty();
         let has_start = scenario.is_storm() || matches!(scenario, Scenario::Workday | Scenario::Stream);
         let (start, vary) = (has_start.then_some(conditions.start), conditions.vary);
         let index = Some(coverage(setup));
-        Report { scenario, against, backend, start, vary, index, seed, scaled, scale: setup.scale.clone(), findings }
+        Report {
+            scenario,
+            against,
+            backend,
+            start,
+            vary,
+            further,
+            index,
+            seed,
+            scaled,
+            scale: setup.scale.clone(),
+            findings,
+        }
     }
 
     /// The figure at a path such as `wait_s/p99`.

@@ -60,8 +60,12 @@ impl Setup {
 
     /// Refuses options that the scenario has no use for.
     pub fn check(&self) -> Result<()> {
-        let Conditions { start, vary, earlier_desktops } = self.conditions;
-        ensure!(start.has_earlier_storm() || earlier_desktops.is_none(), "this start has no earlier storm to shorten");
+        let Conditions { start, vary, earlier_desktops, prewarm, notice, .. } = self.conditions;
+        ensure!(
+            earlier_desktops.is_none() || start.has_earlier_storm() && start != Start::Rehearsed,
+            "this start has no earlier storm to shorten"
+        );
+        ensure!(self.scenario.is_storm() || !prewarm && notice.is_none(), "--prewarm and --notice are only for storms");
         ensure!(self.scenario.is_storm() || start == Start::Cold && !vary, "--start and --vary are only for storms");
         ensure!(self.against != Rival::Array || start == Start::Cold, "the bare array always starts cold");
         Ok(())
@@ -78,7 +82,7 @@ impl Setup {
             backend: self.backend,
             sharing: self.against != Rival::PerHost,
             is_bare_metal: true,
-            prewarm: self.conditions.start == Start::Overnight,
+            prewarm: self.conditions.hosts_prewarm(),
             namespaces: matches!(self.scenario, Scenario::StormCut | Scenario::Isolation),
             settings: self.settings.clone(),
             programs: self.programs.clone(),

@@ -1,4 +1,4 @@
-//! What has happened before a storm, and how alike its desktops are.
+//! Bringing about what has happened before a storm.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -9,52 +9,20 @@ use serde::{Deserialize, Serialize};
 
 use super::progress::spinner;
 use super::rig::{Rig, Then};
-use super::{Observation, Setup, storm};
+use super::{Observation, Setup, Start, storm};
 use crate::cluster::{Lab, Node};
 use crate::content::{BLOCK_BYTES, IMAGES, REGION_BYTES};
 use crate::desktops::trace::Trace;
 use crate::desktops::{Assignment, Load, Outage, Plan};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "kebab-case")]
-pub enum Start {
-    /// Nothing: the hosts are new, and no desktop has ever booted
-    #[default]
-    Cold,
-    /// The hosts have prewarmed for up to 15 minutes, and no desktop has ever booted
-    Overnight,
-    /// A storm and a drain
-    Warm,
-    /// A storm and a drain, and then every host has lost its memory
-    Restart,
-    /// A storm and a drain, and the desktops are then cloned from new versions of the images
-    Rollout,
-}
-
-impl Start {
-    pub fn has_earlier_storm(self) -> bool {
-        !matches!(self, Start::Cold | Start::Overnight)
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, clap::Args)]
-#[command(next_help_heading = "For storms")]
-pub struct Conditions {
-    /// What has happened before
-    #[arg(long, value_enum, default_value_t)]
-    pub start: Start,
-    /// Each desktop leaves out a random tenth of the trace's regions, and shuffles each run of 64 reads
-    #[arg(long)]
-    pub vary: bool,
-    /// To save time, only the first so many desktops take part in the earlier storm [default: all]
-    #[arg(long, value_name = "COUNT")]
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub earlier_desktops: Option<usize>,
-}
-
 /// The storm from which the cluster may learn, if the start has one.
 pub fn earlier_storm(setup: &Setup) -> Option<Vec<Assignment>> {
     let mut desktops = setup.conditions.start.has_earlier_storm().then(|| desktops(setup, setup.scale.trace))?;
+    if setup.conditions.start == Start::Rehearsed {
+        let (like, hosts, power_on) = (desktops.swap_remove(0), setup.scale.hosts, Duration::ZERO);
+        let rehearsal = |image| Assignment { desktop: image, image, host: image as usize % hosts, power_on, ..like };
+        return Some((0..IMAGES).map(rehearsal).collect());
+    }
     desktops.truncate(setup.conditions.earlier_desktops.unwrap_or(usize::MAX));
     Some(desktops)
 }
@@ -67,8 +35,9 @@ pub fn measured_storm(setup: &Setup) -> Vec<Assignment> {
         return desktops;
     }
     let first_power_on = desktops.iter().map(|desktop| desktop.power_on).min().unwrap_or_default();
+    let first_number = if start == Start::Rehearsed { scale.desktops.max(IMAGES) } else { scale.desktops };
     let successor = |desktop: Assignment| Assignment {
-        desktop: desktop.desktop + scale.desktops,
+        desktop: desktop.desktop + first_number,
         image: if start == Start::Rollout { desktop.image + IMAGES } else { desktop.image },
         host: (desktop.host + scale.hosts / 2) % scale.hosts,
         power_on: desktop.power_on - first_power_on,
@@ -130,6 +99,11 @@ pub fn pass_night(lab: &Lab) -> Result<()> {
     Ok(())
 }
 
+pub fn give_notice(setup: &Setup) {
+    let _bar = spinner("the hosts are idle");
+    std::thread::sleep(setup.conditions.idle_time());
+}
+
 /// Brings the start about, and then plays the measured storm while `meddle` does what it likes.
 pub(super) fn play_storm<T: Send>(
     rig: &Rig,
@@ -151,7 +125,7 @@ pub(super) fn play_storm<T: Send>(
     let plan = Plan { seed: setup.seed, desktops: measured_storm(setup), outages };
     rig.create_disks(&plan.desktops)?;
     let generators = rig.prepare(&plan)?;
-    if start == Start::Restart {
+    if start.restarts_hosts() {
         let _bar = spinner("restarting all hosts");
         rig.lab.kill_all_hosts()?;
         rig.lab.start_all_hosts()?;
@@ -159,6 +133,7 @@ pub(super) fn play_storm<T: Send>(
     if start == Start::Overnight {
         pass_night(rig.lab)?;
     }
+    give_notice(setup);
     let read_by_now = ArrayReads::so_far(rig.lab)?;
     let read_early = read_by_earlier_storm.map(|by_then| read_by_now.since(by_then)).unwrap_or_default();
     let (seen, meddled) = rig.play_prepared("boot storm", &plan, generators, rig.setup.after_load, meddle)?;
@@ -168,8 +143,7 @@ pub(super) fn play_storm<T: Send>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::scenario::{Rival, Scale, Scenario};
-    use std::time::Duration;
+    use crate::scenario::{Conditions, Rival, Scale, Scenario};
 
     #[test]
     fn after_an_earlier_storm_new_clones_boot_on_hosts_that_have_not_seen_their_image() {
@@ -187,7 +161,7 @@ mod tests {
     #[test]
     fn a_shortened_earlier_storm_leaves_the_measured_one_whole() {
         let mut setup = Setup::new(Scenario::Rush, Rival::Blockpool, Scale::of(Scenario::Rush));
-        setup.conditions = Conditions { start: Start::Restart, vary: false, earlier_desktops: Some(60) };
+        setup.conditions = Conditions { start: Start::Restart, earlier_desktops: Some(60), ..Conditions::default() };
         assert_eq!((earlier_storm(&setup).unwrap().len(), measured_storm(&setup).len()), (60, 4000));
     }
 }

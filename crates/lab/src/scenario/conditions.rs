@@ -1,0 +1,92 @@
+//! The conditions of a run: what has happened before it, and how alike its images and desktops are.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::content;
+
+/// Between yesterday's storm and a second morning, unless another notice is given.
+const SHORT_NIGHT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Start {
+    /// Nothing: the hosts are new, and no desktop has ever booted
+    #[default]
+    Cold,
+    /// The hosts have prewarmed for up to 15 minutes, and no desktop has ever booted
+    Overnight,
+    /// A storm and a drain
+    Warm,
+    /// A storm and a drain, and then every host has lost its memory
+    Restart,
+    /// A storm and a drain, and the desktops are then cloned from new versions of the images
+    Rollout,
+    /// A storm, a drain and a short night, on hosts that prewarm
+    SecondMorning,
+    /// One boot of each image, and then every host has lost its memory
+    Rehearsed,
+}
+
+impl Start {
+    pub fn has_earlier_storm(self) -> bool {
+        !matches!(self, Start::Cold | Start::Overnight)
+    }
+
+    pub fn restarts_hosts(self) -> bool {
+        matches!(self, Start::Restart | Start::Rehearsed)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, clap::Args)]
+#[command(next_help_heading = "Conditions")]
+#[serde(default)]
+pub struct Conditions {
+    /// What has happened before a storm
+    #[arg(long, value_enum, default_value_t)]
+    pub start: Start,
+    /// Each desktop of a storm leaves out a random tenth of the trace's regions, and shuffles each run of 64 reads
+    #[arg(long)]
+    pub vary: bool,
+    /// To save time, only the first so many desktops take part in the earlier storm [default: all]
+    #[arg(long, value_name = "COUNT")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub earlier_desktops: Option<usize>,
+    /// The hosts of a storm prewarm, as installed ones do
+    #[arg(long)]
+    pub prewarm: bool,
+    /// The hosts are ready and idle for so long before a storm [default: 30s on a second morning, or none]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    pub notice: Option<Duration>,
+    /// All images share 90% of their content, as images of one system do
+    #[arg(long)]
+    pub alike: bool,
+    /// All content compresses 2.2 times, as real content does. Segments then take room on this machine's disk
+    #[arg(long)]
+    pub compressible: bool,
+}
+
+impl Conditions {
+    /// The seed carries what kind of content there is, to the array and to the desktops.
+    pub fn mark(&self, seed: u64) -> u64 {
+        let seed = if self.compressible { content::compressible(seed) } else { seed };
+        if self.alike { content::alike(seed) } else { seed }
+    }
+
+    /// The options that make a run differ from the usual one with its start.
+    pub fn further(&self) -> String {
+        let switches = [("--prewarm", self.prewarm), ("--alike", self.alike), ("--compressible", self.compressible)];
+        let switches = switches.into_iter().filter(|(_, is_on)| *is_on).map(|(name, _)| name.to_owned());
+        let notice = self.notice.map(|notice| format!("--notice {notice:?}"));
+        Vec::from_iter(switches.chain(notice)).join(" ")
+    }
+
+    pub fn hosts_prewarm(&self) -> bool {
+        self.prewarm || matches!(self.start, Start::Overnight | Start::SecondMorning)
+    }
+
+    pub fn idle_time(&self) -> Duration {
+        self.notice.unwrap_or(if self.start == Start::SecondMorning { SHORT_NIGHT } else { Duration::ZERO })
+    }
+}
