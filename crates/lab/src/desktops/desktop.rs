@@ -8,7 +8,7 @@ use super::connection::Connection;
 use super::ledger::{SectorContent, Write};
 use super::ledger_copy::{LedgerCopy, Stage};
 use super::script::{Playhead, Script, Step};
-use super::{Assignment, DesktopOutcome, Kind, Ledger, Outcome};
+use super::{Assignment, DesktopOutcome, Kind, Ledger, Outcome, Split};
 use crate::content::{Pattern, pieces};
 
 /// As under QEMU.
@@ -66,6 +66,7 @@ impl Desktop {
             power_on,
             ready: zero,
             wait: zero,
+            split: Split::default(),
             longest_stall: zero,
             writes: Vec::new(),
             restarted: None,
@@ -92,6 +93,7 @@ impl Desktop {
         self.in_flight.drain(..).filter_map(|flight| flight.write).for_each(|write| self.ledger.doubt(&write));
         let since = *self.lost_host_at.get_or_insert(since);
         (self.playhead, self.waiting_since, self.outcome.wait) = (None, Some(since), Duration::ZERO);
+        self.outcome.split = Split::default();
     }
 
     pub fn is_ready(&self, now: Duration) -> bool {
@@ -108,6 +110,7 @@ impl Desktop {
         if self.playhead.is_none() && connection.negotiate()? {
             self.playhead = Some(Playhead::start(self.script.clone(), now));
             let opening = self.stop_waiting(now);
+            self.outcome.split.opening = opening;
             self.outcome.longest_stall = self.outcome.longest_stall.max(opening);
         }
         while self.playhead.is_some() {
@@ -188,6 +191,12 @@ impl Desktop {
         }
         if let Some(playhead) = &mut self.playhead {
             playhead.finish(&flight.step, now);
+        }
+        let stretch = now.saturating_sub(self.last_answer.max(self.waiting_since.unwrap_or(now)));
+        if flight.is_read() {
+            self.outcome.split.add_read(latency, flight.step.length.into(), stretch);
+        } else {
+            self.outcome.split.writes += stretch;
         }
         self.last_answer = now;
         if self.in_flight.is_empty() {

@@ -10,6 +10,7 @@ mod desktop;
 mod generator;
 mod ledger_copy;
 mod outcome;
+mod split;
 
 use blockpool_workload::{ledger, load, plan, script};
 
@@ -21,4 +22,5 @@ pub use load::{FREE_BYTES, FREE_START, Load, WORKDAY_BYTES};
 pub use outcome::{DesktopOutcome, Latencies, Outcome, Second};
 pub use plan::{Assignment, Group, Outage, Plan, disk_name, image_name};
 pub use script::{Playhead, Script, Step};
+pub use split::Split;
 pub use trace::Kind;

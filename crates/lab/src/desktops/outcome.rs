@@ -6,7 +6,7 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
-use super::{Group, Kind};
+use super::{Group, Kind, Split};
 
 /// Only the first few problems are described; all are counted.
 const MAX_DESCRIBED: usize = 10;
@@ -35,6 +35,7 @@ pub struct DesktopOutcome {
     pub ready: Duration,
     /// The time spent attaching and opening the disk, or with I/O outstanding. After a restart, that of the last boot.
     pub wait: Duration,
+    pub split: Split,
     /// The longest that one request, or the opening, took.
     pub longest_stall: Duration,
     /// How many writes were acknowledged in each second since power-on.

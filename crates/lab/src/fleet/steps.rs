@@ -122,7 +122,7 @@ impl Machine {
         let Ok(read_by_then) = json_file::read::<ArrayReads>(&self.work.join(EARLIER_STORM)) else {
             return Ok(ArrayReads::default());
         };
-        Ok(ArrayReads::so_far(&self.lab)?.since(read_by_then))
+        Ok(ArrayReads::so_far(&self.lab)?.since(read_by_then, self.description.setup.conditions.start))
     }
 
     fn ensure_earlier_storm_is_over(&self) -> Result<()> {

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::report::{Findings, four_digits};
 use super::watch::{Measure, Readings};
-use super::{Observation, Scale};
+use super::{Observation, Scale, causes};
 use crate::cluster::{Lab, Node};
 use crate::desktops::trace::OP_BYTES;
 use crate::desktops::{DesktopOutcome, Group, Kind, Latencies, Outcome};
@@ -33,6 +33,8 @@ pub fn common(seen: &Observation, scale: &Scale) -> Findings {
     findings
         .with("dirty", json!({ "peak_mib": peak_mib, "logged_s": logged_s, "drain_s": drain_s }))
         .with("attach_us", if outcome.attaches.count() > 0 { latency_us(&outcome.attaches) } else { Value::Null })
+        .with("wait_split_s", causes::figures(&Vec::from_iter(ordinary()), &outcome.desktops, &seen.hosts))
+        .with("moved", moved(seen, &all))
         .with("served_mib", served(&all))
         .with("read_ahead", read_ahead(&all))
         .with("hosts", hosts(seen, &all, scale))
@@ -135,6 +137,16 @@ const SOURCES: [(&str, Measure); 4] = [
 
 fn served(all: &Readings) -> Value {
     SOURCES.iter().map(|(name, measure)| (*name, all.last(*measure) / MIB)).collect()
+}
+
+/// All that the hosts' pools sent each other, which is mostly blocks. Mirrored writes are not a part of it.
+fn moved(seen: &Observation, all: &Readings) -> Value {
+    let bytes = all.last(Measure::PoolLinkBytes);
+    json!({
+        "mib": bytes / MIB,
+        "share_of_read": bytes / seen.outcome.total().read_bytes as f64,
+        "before_the_start_mib": seen.read_early.moved_bytes / MIB,
+    })
 }
 
 /// What was read ahead and had not been used by the end. A build without these counters has no figures.

@@ -1,6 +1,7 @@
 //! The scenarios of `docs/scenarios.md`: each starts a cluster, puts a load on it, checks it, and reports figures.
 
 pub mod burst;
+mod causes;
 pub mod cli;
 mod conditions;
 pub mod demo;

@@ -66,12 +66,14 @@ fn desktops(setup: &Setup, trace: Trace) -> Vec<Assignment> {
     storm::fleet(&setup.scale, setup.seed).into_iter().map(|desktop| Assignment { load, ..desktop }).collect()
 }
 
-/// What the array has given in some period.
+/// What the array has given in some period, and what the hosts have passed on.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ArrayReads {
     pub bytes: f64,
     /// The part of that which is images' content, and not their indexes or traces.
     pub image_bytes: f64,
+    /// Between the hosts' pools.
+    pub moved_bytes: f64,
 }
 
 impl ArrayReads {
@@ -79,11 +81,17 @@ impl ArrayReads {
     pub fn so_far(lab: &Lab) -> Result<ArrayReads> {
         let metrics = lab.metrics(Node::Array)?;
         let image_bytes = metrics.sum("array_image_blocks_read_total") * BLOCK_BYTES as f64;
-        Ok(ArrayReads { bytes: metrics.get("array_bytes_total", "\"read\""), image_bytes })
+        let hosts = (0..lab.spec().hosts).filter_map(|host| lab.metrics(Node::Host(host)).ok());
+        let moved_bytes = hosts.map(|host| host.get("blockpool_link_sent_bytes_total", "\"pool\"")).sum();
+        Ok(ArrayReads { bytes: metrics.get("array_bytes_total", "\"read\""), image_bytes, moved_bytes })
     }
 
-    pub fn since(self, earlier: ArrayReads) -> ArrayReads {
-        ArrayReads { bytes: self.bytes - earlier.bytes, image_bytes: self.image_bytes - earlier.image_bytes }
+    pub fn since(self, earlier: ArrayReads, start: Start) -> ArrayReads {
+        ArrayReads {
+            bytes: self.bytes - earlier.bytes,
+            image_bytes: self.image_bytes - earlier.image_bytes,
+            moved_bytes: self.moved_bytes - if start.restarts_hosts() { 0.0 } else { earlier.moved_bytes },
+        }
     }
 }
 
@@ -135,7 +143,7 @@ pub(super) fn play_storm<T: Send>(
     }
     give_notice(setup);
     let read_by_now = ArrayReads::so_far(rig.lab)?;
-    let read_early = read_by_earlier_storm.map(|by_then| read_by_now.since(by_then)).unwrap_or_default();
+    let read_early = read_by_earlier_storm.map(|by_then| read_by_now.since(by_then, start)).unwrap_or_default();
     let (seen, meddled) = rig.play_prepared("boot storm", &plan, generators, rig.setup.after_load, meddle)?;
     Ok((Observation { read_early, ..seen }, meddled))
 }
