@@ -48,6 +48,9 @@ enum Command {
     /// One load generator, as `run` starts it
     #[command(hide = true)]
     Desktops(desktops::cli::Desktops),
+    /// Adopt an image with a given index, for another build's lab
+    #[command(hide = true)]
+    Adopt(scenario::adopt::Adopt),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -67,6 +70,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Fleet(fleet) => fleet.run(),
         Command::Results(results) => results.run(),
         Command::Desktops(desktops) => desktops.run(),
+        Command::Adopt(adopt) => adopt.run(),
     }
 }
 

@@ -94,7 +94,9 @@ fn another_builds_programs_are_driven_through_their_own_commands() {
     let report = run(&format!("login --desktops 6 --start rollout --programs {programs}"));
     assert_eq!(report.figure("desktops/errors"), Some(0.0));
     assert_eq!(report.figure("desktops/attaches"), Some(6.0));
-    assert_eq!(report.index, Some(Coverage::None));
+    assert_eq!(report.index, Some(Coverage::Boot));
+    // Only an index lets the hosts recognise the old content in a new version.
+    assert!(report.figure("array/read_mib").unwrap() < 0.6 * report.figure("boot_set/mib").unwrap());
     assert!(report.figure("dirty/logged_s").unwrap() <= report.figure("dirty/drain_s").unwrap());
 }
 
@@ -109,7 +111,8 @@ fn two_builds_are_compared_in_turn_and_the_rows_of_two_machines_make_one_page() 
     let (old, lab) = (dir.path().join("old"), dir.path().join("old/blockpool-lab"));
     std::fs::create_dir(&old).unwrap();
     std::os::unix::fs::symlink(Path::new(LAB).with_file_name("blockpool"), old.join("blockpool")).unwrap();
-    std::fs::write(&lab, format!("#!/bin/sh\n[ \"$1\" != run ] && exec '{LAB}' \"$@\"\n")).unwrap();
+    std::fs::write(&lab, format!("#!/bin/sh\n[ \"$1\" != run ] && [ \"$1\" != adopt ] && exec '{LAB}' \"$@\"\n"))
+        .unwrap();
     std::fs::set_permissions(&lab, PermissionsExt::from_mode(0o755)).unwrap();
 
     let (builds, small) = ("--before old --commit new", "--hosts 2 --memory 64MiB --sample 64 --array-iops 100000");

@@ -1,5 +1,6 @@
 //! The scenarios of `docs/scenarios.md`: each starts a cluster, puts a load on it, checks it, and reports figures.
 
+pub mod adopt;
 pub mod burst;
 mod causes;
 pub mod cli;

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::generators::{Generators, ledgers};
+use super::indexes::is_early_lab;
 use super::progress::{progress_bar, spinner};
 use super::report::Findings;
 use super::start::ArrayReads;
@@ -68,6 +69,11 @@ impl Setup {
         ensure!(self.scenario.is_storm() || !prewarm && notice.is_none(), "--prewarm and --notice are only for storms");
         ensure!(self.scenario.is_storm() || start == Start::Cold && !vary, "--start and --vary are only for storms");
         ensure!(self.against != Rival::Array || start == Start::Cold, "the bare array always starts cold");
+        ensure!(
+            !self.conditions.alike && !prewarm && start != Start::SecondMorning
+                || !self.programs.as_deref().is_some_and(is_early_lab),
+            "the lab in --programs is too old for these conditions; `scripts/build-baseline` builds 0.3.0 with one that isn't"
+        );
         Ok(())
     }
 

@@ -6,13 +6,13 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use blockpool_admin::{CloneSource, Companions, Content, Layout, Operator};
+use blockpool_admin::{CloneSource, Companions, Content, Indexing, Layout, Operator};
 use blockpool_array::ArrayConfig;
 use blockpool_block::{BlockRange, DiskId};
 use blockpool_config::Config;
 use tokio::runtime::Runtime;
 
-use super::indexes::indexing;
+use super::indexes::{adopt_by, indexing, is_early_lab};
 use super::{Setup, start};
 use crate::array::{Control, Written};
 use crate::cluster::{Backend, DiskStatus, Lab};
@@ -106,8 +106,13 @@ impl Volumes {
                 indexing(setup, image),
                 Companions::Respect,
             )),
-            // Another build would have to read all of the image for an index, if it knows of them at all.
             Admin::Commands(lab) => {
+                if let Some(programs) = setup.programs.as_deref().filter(|programs| !is_early_lab(programs))
+                    && let Indexing::Given(pieces) = indexing(setup, image)
+                {
+                    return adopt_by(programs, &lab.config_path(), &name, &pieces);
+                }
+                // An early build would have to read all of the image for an index, if it knows of them at all.
                 // Later builds leave the option out of their help.
                 let knows_indexes = lab.run(&["image", "adopt", "--no-index", "--help"]).is_ok();
                 let flags: &[&str] = if knows_indexes { &["--no-index"] } else { &[] };
