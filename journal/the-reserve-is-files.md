@@ -33,6 +33,22 @@ A disk with garbage also begins to clean while as much is free as the reserve ho
 `statvfs` is a hint in three more places: it sizes a round of cleaning or write-back, it says when the reserve grows, and it keeps a refill from starting that can't end.
 A home volume gives the same error when it is gone or read-only as when it is full, so its refusal spends a file only if the hint agrees.
 
+## One folder's quota spent the whole reserve
+
+`moved-stuck-disk-stops-neighbours` failed once in CI: one disk's folder was full, and sound disks on all three hosts said for 30 s that the array was.
+The rule took every refusal for the array's. Work of the stuck disk that may spend the reserve deleted a file, was refused again, and deleted the next. The other hosts made the files again,
+so that work never ran out of them, and their own batches never saw a whole reserve. The first guess was that this began only after a rare race. But a run that passed had it too, and its neighbours had only been lucky enough to see the reserve whole now and then.
+`full-folder-spends-reserve` looks at the files themselves, and so does a test in virtual time.
+
+| Option | Result |
+|---|---|
+| Spend only if `statvfs` shows a full array | Not built. A quota that it doesn't show would hang guests again |
+| Let batches go on after any refill that has worked | Not built. The reserve would still be spent and written without end, and be missing for a rescue |
+| Before spending, write 256 KiB in the reserve's own folder | Chosen. If the array takes that, a file would not help |
+
+The probe is skipped while `statvfs` shows no more room than the spent files had. Otherwise one cleaner would take another's spent file for proof that the array has room, and give up.
+A request gives up only after two such answers, since room may have come free between its refusal and the first. A stuck disk costs the array up to two probes at each try, which is about one a second.
+
 ## What is left
 
 - Under a quota that `statvfs` doesn't show, the reserve stays at 4 MiB.

@@ -88,7 +88,8 @@ pub enum FolderOp {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReserveOp {
     Look,
-    /// Deletes one file. Fails with `Full` if none is left.
+    /// Deletes one file. Fails with `Full` if none is left. Gives `Done` and deletes none if the array has room for the
+    /// spent files and [`Reserve::PROBE_BYTES`], as when only one folder is over its quota.
     Spend,
     /// Makes the spent files again, if the array has room for them all.
     Refill,
@@ -107,6 +108,8 @@ pub struct Reserve {
 impl Reserve {
     /// With more free room than this, neither the reserve nor the exact figure makes a difference to anybody.
     pub const SCARCE_BYTES: u64 = 1 << 30;
+    /// An array that takes this much would take a host's longest write.
+    pub const PROBE_BYTES: u64 = 256 << 10;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -141,17 +141,19 @@ impl State {
         self.capacity_bytes.map_or(u64::MAX / 2, |capacity| (capacity + freed).saturating_sub(self.used_bytes()))
     }
 
-    fn use_reserve(&mut self, op: ReserveOp) -> Result<Reserve, FolderError> {
+    fn use_reserve(&mut self, op: ReserveOp) -> FolderResult {
         let fits = self.capacity_bytes.is_none_or(|capacity| self.used_bytes() <= capacity);
+        let has_room = self.capacity_bytes.is_none_or(|capacity| self.used_bytes() + Reserve::PROBE_BYTES <= capacity);
         let is_room_scarce = self.free_bytes() < Reserve::SCARCE_BYTES;
         let ReserveFiles { all, spent, bytes_each } = &mut self.reserve;
         match op {
+            ReserveOp::Spend if has_room => return Ok(FolderReply::Done),
             ReserveOp::Spend if spent == all => return Err(FolderError::Full),
             ReserveOp::Spend => *spent += 1,
             ReserveOp::Refill if fits => *spent = 0,
             ReserveOp::Refill | ReserveOp::Look => {}
         }
-        Ok(Reserve { bytes: (*all - *spent) * *bytes_each, is_short: *spent > 0, is_room_scarce })
+        Ok(FolderReply::Reserve(Reserve { bytes: (*all - *spent) * *bytes_each, is_short: *spent > 0, is_room_scarce }))
     }
 
     /// On a full array, the part that fits lands.
@@ -207,7 +209,7 @@ impl State {
                 self.folders.entry(Folder::GivenUp(disk)).or_default().files.insert(file, kept);
             }
             FolderOp::Close { .. } => {}
-            FolderOp::Reserve(op) => return self.use_reserve(op).map(FolderReply::Reserve),
+            FolderOp::Reserve(op) => return self.use_reserve(op),
             FolderOp::Room => {
                 let free_bytes = self.free_bytes();
                 let total_bytes = self.capacity_bytes.unwrap_or(free_bytes + self.used_bytes());

@@ -3,6 +3,7 @@
 //! ```text
 //! .blockpool/reserve/TIER-N         a whole file
 //! .blockpool/reserve/TIER-N.part    one that is being written
+//! .blockpool/reserve/probe-N.part   one that shows whether the array is full, and is deleted at once
 //! .blockpool/reserve/TIER.kept      the tier has been whole, so a file that it lacks has been spent
 //! ```
 //!
@@ -11,11 +12,12 @@
 
 use super::directory::{Directory, if_present, room_around};
 use crate::LOW_ROOM_BYTES;
-use blockpool_block::{Reserve, ReserveOp, Room};
+use blockpool_block::{FolderReply, Reserve, ReserveOp, Room};
 use rand::seq::SliceRandom;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
 
 const FOLDER: &str = ".blockpool/reserve";
 /// Up to 0.3.0 these held the room.
@@ -38,12 +40,17 @@ const LARGE: Tier = Tier { name: "large", file_bytes: 4 << 20, most_files: 63 };
 
 type Names = BTreeSet<String>;
 
-pub(super) fn run(array: &Directory, op: ReserveOp) -> io::Result<Reserve> {
+pub(super) fn run(array: &Directory, op: ReserveOp) -> io::Result<FolderReply> {
     match op {
         ReserveOp::Look => {}
+        ReserveOp::Spend if has_room(array)? => return Ok(FolderReply::Done),
         ReserveOp::Spend => spend(array, 1)?,
         ReserveOp::Refill => fill(array, |tier, names, _| names.contains(&tier.marker()))?,
     }
+    look(array).map(FolderReply::Reserve)
+}
+
+fn look(array: &Directory) -> io::Result<Reserve> {
     let (names, room) = (list(array)?, room_around(array.path())?);
     let held = |tier: &Tier| tier.files().filter(|file| names.contains(file)).count() as u64 * tier.file_bytes;
     let is_short = |tier: &Tier| names.contains(&tier.marker()) && !tier.missing(&names, room).is_empty();
@@ -52,6 +59,18 @@ pub(super) fn run(array: &Directory, op: ReserveOp) -> io::Result<Reserve> {
         is_short: is_short(&SMALL) || is_short(&LARGE),
         is_room_scarce: room.free_bytes < Reserve::SCARCE_BYTES,
     })
+}
+
+/// Whether the array takes a write, beyond the room of the files that others have spent. Only a write shows a quota.
+fn has_room(array: &Directory) -> io::Result<bool> {
+    let (names, room) = (list(array)?, room_around(array.path())?);
+    let kept = [SMALL, LARGE].into_iter().filter(|tier| names.contains(&tier.marker()));
+    let spent_bytes: u64 = kept.map(|tier| tier.missing(&names, room).len() as u64 * tier.file_bytes).sum();
+    if room.free_bytes < spent_bytes + Reserve::PROBE_BYTES {
+        return Ok(false);
+    }
+    let probe = format!("{FOLDER}/probe-{}.part", rand::random::<u64>());
+    Ok(write_random(array, &probe, Reserve::PROBE_BYTES).and_then(|()| array.remove(&probe)).is_ok())
 }
 
 /// Makes the files that this array should have by now, and has never had.
@@ -134,16 +153,21 @@ fn make(array: &Directory, path: &str, bytes: u64) -> io::Result<()> {
     if array.attributes(path)?.is_some() {
         return Ok(());
     }
-    // Zeros, or the same bytes in each file, would take no room on storage that compresses or deduplicates.
-    let (part, mut content) = (format!("{path}.part"), vec![0; bytes as usize]);
-    rand::fill(&mut content[..]);
-    let mut file = File::options().write(true).create(true).truncate(false).open(array.join(&part))?;
-    let written = file.write_all(&content).and_then(|()| file.sync_all());
-    // NFS keeps a file that this machine has open.
-    drop(file);
-    written.inspect_err(|_| _ = array.remove(&part))?;
+    let part = format!("{path}.part");
+    write_random(array, &part, bytes)?;
     // Another host that writes it too may have renamed it.
     if_present(fs::rename(array.join(&part), array.join(path))).map(drop)
+}
+
+/// Zeros, or the same bytes in each file, would take no room on storage that compresses or deduplicates.
+fn write_random(array: &Directory, path: &str, bytes: u64) -> io::Result<()> {
+    let mut content = vec![0; bytes as usize];
+    rand::fill(&mut content[..]);
+    let file = File::options().write(true).create(true).truncate(false).open(array.join(path))?;
+    let written = file.write_all_at(&content, 0).and_then(|()| file.sync_all());
+    // NFS keeps a file that this machine has open.
+    drop(file);
+    written.inspect_err(|_| _ = array.remove(path))
 }
 
 impl Tier {
@@ -177,16 +201,27 @@ mod tests {
     #[test]
     fn spent_files_are_missed_until_they_are_refilled() {
         let (_folder, array) = array();
-        assert_eq!(run(&array, ReserveOp::Refill).unwrap().bytes, 0);
+        let refilled = || run(&array, ReserveOp::Refill).and_then(|_| look(&array)).unwrap();
+        assert_eq!(refilled().bytes, 0);
         grow(&array).unwrap();
-        let whole = run(&array, ReserveOp::Look).unwrap();
+        let whole = look(&array).unwrap();
         assert!(whole.bytes >= 4 << 20 && !whole.is_short);
 
-        let spent = run(&array, ReserveOp::Spend).unwrap();
+        spend(&array, 1).unwrap();
+        let spent = look(&array).unwrap();
         assert!(spent.bytes < whole.bytes && spent.is_short);
-        while run(&array, ReserveOp::Spend).is_ok() {}
-        assert_eq!(run(&array, ReserveOp::Look).unwrap(), Reserve { bytes: 0, ..spent });
-        assert_eq!(run(&array, ReserveOp::Refill).unwrap(), whole);
+        while spend(&array, 1).is_ok() {}
+        assert_eq!(look(&array).unwrap(), Reserve { bytes: 0, ..spent });
+        assert_eq!(refilled(), whole);
+    }
+
+    #[test]
+    fn nothing_is_spent_on_an_array_that_takes_a_write() {
+        let (_folder, array) = array();
+        grow(&array).unwrap();
+        let names = list(&array).unwrap();
+        assert_eq!(run(&array, ReserveOp::Spend).unwrap(), FolderReply::Done);
+        assert_eq!(list(&array).unwrap(), names);
     }
 
     #[test]
@@ -194,7 +229,8 @@ mod tests {
         let (_folder, array) = array();
         let left = || FORMER_FILES.iter().filter(|file| array.join(file).exists()).count();
         FORMER_FILES.iter().for_each(|file| array.write_new(file, b"room").unwrap());
-        assert!(!run(&array, ReserveOp::Spend).unwrap().is_short);
+        spend(&array, 1).unwrap();
+        assert!(!look(&array).unwrap().is_short);
         assert_eq!(left(), 2);
         grow(&array).unwrap();
         assert_eq!(left(), 0);

@@ -2,7 +2,7 @@
 
 use crate::MIB_BLOCKS;
 use crate::rig::Rig;
-use blockpool_block::{AttachmentChange, BLOCK_BYTES, FolderOp, FolderReply, Reserve, ReserveOp};
+use blockpool_block::{ArrayError, AttachmentChange, BLOCK_BYTES, FolderOp, FolderReply, Reserve, ReserveOp};
 use blockpool_disk::{Command, Request};
 use std::time::Duration;
 
@@ -120,6 +120,25 @@ fn batches_leave_the_room_of_spent_files_alone_and_refill_them_first() {
     rig.array.set_capacity(Some(rig.array.used_bytes() + (1 << 20)));
     rig.run(10);
     assert!(rig.unlogged_blocks(0, disk) == 0 && !reserve(&rig, ReserveOp::Look).is_short);
+}
+
+#[test]
+fn a_folder_that_is_over_its_quota_spends_nothing_and_holds_up_no_other_disk() {
+    let mut rig = Rig::of(3);
+    let (stuck, sound) = (rig.create(), rig.create());
+    let (over_quota, neighbour) = (rig.attach(0, stuck), rig.attach(1, sound));
+    rig.write(over_quota, 0, 4 * MIB_BLOCKS);
+    rig.command(0, stuck, Command::Drain).unwrap();
+    rig.fail(ArrayError::Refused("Disk quota exceeded".into()), move |it| it.is_write && it.disk == Some(stuck));
+    // A trim frees room, so its batch may spend the reserve.
+    rig.ask(over_quota, Request::Zero { offset: 0, length: 4 << 20 });
+    for block in 0..10 {
+        rig.write(neighbour, block, 1);
+        rig.run(6);
+        assert_eq!(rig.unlogged_blocks(1, sound), 0, "the sound disk waits for the reserve");
+        assert!(!reserve(&rig, ReserveOp::Look).is_short, "nothing is left for a rescue");
+    }
+    assert!(rig.status(0, stuck).trouble.is_some());
 }
 
 #[test]
