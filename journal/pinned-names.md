@@ -27,6 +27,12 @@ The first idea was to look for libnbd in `/proc/PID/maps`. That needs `CAP_SYS_P
 The handshake works everywhere, and a relay passes it on unchanged. QEMU and nbdkit always ask for a metadata context, and nbd-client never asks for the block size. Any other client that asks for the block size is taken
 to open its exports itself. Only QEMU's and libnbd's handshakes were tried. Three of libnbd's tools ask for a context too, and are known by name. Whatever is left counts as a relay, which errs towards a refusal.
 
+## The notes of 0.3.0
+
+`relayed-reader-of-0-3-0-mixes` was first put down to 0.3.0 leaving no note of a reader behind a relay. It leaves one, under the relay's process. A forking relay ends that process with the connection, so the new daemon took the reader for gone.
+0.3.0 listed sockets only for a client that reconnects. So a note of its with none, whose process has ended, now stands for an unseen reader. A tool that the upgrade has cut off counts too, which concerns only later readers behind a relay.
+A reader whose daemon had already been restarted under 0.3.0, and that has been idle since, has lost its note there. Nothing can tell of that one.
+
 ## What can't be done
 
 A backup over TCP that comes back after a daemon's restart and ends well should hold nobody up. With a plain name it must. These two histories send the same bytes from the same machine:

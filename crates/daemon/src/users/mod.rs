@@ -55,9 +55,9 @@ struct User {
 
 impl User {
     fn left_by_earlier_daemon(mut note: Note) -> User {
-        // 0.3.0 took a relay for the reader itself.
-        let may_be_relay = |it: &mut Process| !it.has_ended() && !it.is_known_client();
-        note.process.take_if(|it| is_plain(&note.export) && !note.is_direct && may_be_relay(it));
+        // 0.3.0 took a relay for the reader itself. A relay's process may end with its connection, and the reader stay.
+        let is_no_qemu = note.drives_in_0_3_0.as_ref().is_some_and(Vec::is_empty);
+        note.process.take_if(|it| is_plain(&note.export) && is_no_qemu && (it.has_ended() || !it.is_known_client()));
         let nodes = note.reading.and(note.process).and_then(|process| libvirt::nodes_of(process, &note.export));
         User { visits: 0, is_awaited: true, nodes, note }
     }

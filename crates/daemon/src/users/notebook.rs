@@ -4,6 +4,7 @@ use super::process::{HiddenProcess, Process};
 use blockpool_block::{DiskId, Token, Volume};
 use blockpool_cluster::links::{Reader, Reading};
 use blockpool_cluster::pins::is_plain;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, DirBuilder};
 use std::io;
@@ -31,9 +32,9 @@ pub struct Note {
     pub reading: Option<Reading>,
     #[serde(default)]
     pub route: Route,
-    /// Its handshake has shown that the process is the client itself.
-    #[serde(default)]
-    pub is_direct: bool,
+    /// Only 0.3.0 wrote these: one for each drive of a QEMU, and none for any other program.
+    #[serde(default, rename = "sockets", skip_serializing)]
+    pub drives_in_0_3_0: Option<Vec<IgnoredAny>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
