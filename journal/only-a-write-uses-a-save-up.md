@@ -56,8 +56,21 @@ Boots, plugs, boots under an overlay, reverts, restores, failed boots and a gues
 
 Its plug-in doesn't have this mistake. A start never resets a volume, and resuming a hibernated VM is a plain attach: Proxmox keeps the state in a volume of its own, and decides itself when that is used up.
 
+## An overlay while etcd is down
+
+A restored VM that gets an overlay by `virsh` writes nothing that the holders see. Its watcher ended the reservation in the head, and that needs etcd. A crash meanwhile gave the used save back (`used-save-comes-back-beneath-unnoted-overlay`, also in 0.3.0).
+
+| Option | Result |
+|---|---|
+| Use every save up once its guest runs | A desktop that crashes before its first write would lose its save |
+| A note on the array | It fails with the host's mount, and each restore would have to read it. 0.3.0's notes went for that reason |
+| The watcher writes through NBD | A second connection with the token ends the VM's own (A3) |
+| **The owner writes the first block again as it is** | Rule two then does the rest, unchanged. It works whenever the guest's own write would, and takes one round trip to the peers |
+
+The owner numbers that write only if its epoch has had no other, so it can't undo one of the guest's.
+
 ## Limits
 
-- A restored VM that gets a disk by `virsh` itself, and writes only to that before its host dies, can have its save back if the watcher had not yet told the head, as while etcd is down (`used-save-comes-back-beneath-unnoted-overlay`, also in 0.3.0). `libvirt plug` has no such gap.
+- libvirt calls no hook when `virsh` adds a disk or an overlay, so the watcher needs up to a second to see it. A host that dies in that second leaves the save usable. `libvirt plug` has no such gap.
 - If the flush before a restore takes over 10 s, the restore goes on with inherited writes. Should only a rescue file be left of that epoch, the save counts as used.
 - If a restored VM has written nothing, and libvirt dies at the end of its next save, both files fit the disks. So the stamp names the last writer that the VM was restored on, and the new file can be confirmed. A save from before the VM's first stamp can't be confirmed.

@@ -271,7 +271,8 @@ impl Handshakes {
         let reading = opened.content_read().map(|content| Reading { content, machine: self.machine });
         let route = if self.machine.is_some() { Route::Tcp } else { Route::Unix };
         let (export, disk) = (name.into(), opened.disk());
-        let mut note = Note { process, hidden, export, disk, token, home, size_bytes, reading, route, drives_in_0_3_0: None };
+        let mut note =
+            Note { process, hidden, export, disk, token, home, size_bytes, reading, route, drives_in_0_3_0: None };
         if let Some(earlier) = self.users.outdated_reading(&note) {
             let advice = format!("read it by the name that `blockpool disk uri {name}` gives");
             if process.is_none() {

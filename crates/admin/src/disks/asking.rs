@@ -320,7 +320,7 @@ fn verb(command: &Command) -> &'static str {
     match command {
         Command::LookUp | Command::Guess | Command::Survey | Command::Learn(_) => "look at",
         Command::Create(_) => "create",
-        Command::ChangeAttachments { .. } => "change the attachments of",
+        Command::ChangeAttachments { .. } | Command::UseSaveUp(_) => "change the attachments of",
         Command::Switch { .. } | Command::Alter { .. } => "change",
         Command::Drain | Command::Flush => "drain",
         Command::Tidy => "open",

@@ -17,6 +17,7 @@ use blockpool_admin::{Handover, Operator};
 use blockpool_block::Token;
 use blockpool_daemon::token_open_here;
 use blockpool_disk::MarkChange;
+use futures::future::join_all;
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
@@ -31,6 +32,7 @@ const BLOCKED_AFTER_POLLS: u32 = 20;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// The rest of the watcher's work needs no etcd, and must go on without it.
 const ASK_ETCD_FOR: Duration = Duration::from_secs(10);
+const ASK_DAEMON_FOR: Duration = Duration::from_secs(2);
 
 /// The VM's earlier watcher ends.
 pub fn start(site: &Site, vm: &Uuid, root: &Path, may_be_incoming: bool) -> Result<()> {
@@ -356,6 +358,8 @@ impl Watcher<'_> {
         site.ledger.note_overlays(&domain)?;
         if !self.has_closed_restore && site.has_outgrown_restore(&domain)? {
             site.ledger.note_restored(vm, &Restored::MayHaveWrittenElsewhere)?;
+            // Only a head can end the reservation, and that waits for etcd. Either keeps the save from coming back.
+            join_all(held.values().map(|token| timeout(ASK_DAEMON_FOR, site.use_save_up(*token)))).await;
             for (disk, token) in &held {
                 site.operator().await?.end_reservation(disk, *token).await?;
             }

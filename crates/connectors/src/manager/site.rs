@@ -3,8 +3,12 @@
 use super::ledger::Ledger;
 use anyhow::{Context, Result};
 use blockpool_admin::{AttachOptions, Operator};
+use blockpool_block::Token;
 use blockpool_cluster::etcd::Etcd;
+use blockpool_cluster::links::HostClient;
 use blockpool_config::Config;
+use blockpool_daemon::disk_open_here;
+use blockpool_disk::Command;
 use std::path::{Path, PathBuf};
 
 pub struct Site {
@@ -55,6 +59,14 @@ impl Site {
     pub async fn etcd(&self) -> Result<Etcd> {
         let config = self.config()?;
         Ok(Etcd::connect(&config.etcd.urls()?, &config.credentials()?).await?)
+    }
+
+    /// Asks only this host's daemon, so it works whenever the guest's own writes would (A2).
+    pub async fn use_save_up(&self, token: Token) -> Result<()> {
+        let (config, disk) = (self.config()?, disk_open_here(&self.socket, token).context("no client has the token")?);
+        let address = config.host.as_ref().context("the configuration has no [host] section")?.advertised();
+        HostClient::connect(address, &config.credentials()?).await?.command(disk, Command::UseSaveUp(token)).await??;
+        Ok(())
     }
 
     fn config(&self) -> Result<&Config> {

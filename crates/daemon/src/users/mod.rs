@@ -106,10 +106,18 @@ pub fn holders_here(socket: &Path, token: Token) -> io::Result<Vec<i32>> {
 
 /// The token that this machine's clients of the export were given, unless they differ. It too goes by the notes.
 pub fn token_open_here(socket: &Path, export: &str) -> Option<Token> {
-    let socket = socket.canonicalize().unwrap_or_else(|_| socket.into());
-    let notes = notebook::read(&folder_beside(&socket)).ok()?.into_iter().filter_map(|(_, note)| note);
-    let mut tokens = notes.filter(|note| note.export == export).filter_map(|note| note.token);
+    let mut tokens = notes_beside(socket)?.filter(|note| note.export == export).filter_map(|note| note.token);
     tokens.next().filter(|first| tokens.all(|other| other == *first))
+}
+
+/// The disk that a client of this machine has with this token, by the notes.
+pub fn disk_open_here(socket: &Path, token: Token) -> Option<DiskId> {
+    notes_beside(socket)?.find(|note| note.token == Some(token))?.disk
+}
+
+fn notes_beside(socket: &Path) -> Option<impl Iterator<Item = Note>> {
+    let socket = socket.canonicalize().unwrap_or_else(|_| socket.into());
+    Some(notebook::read(&folder_beside(&socket)).ok()?.into_iter().filter_map(|(_, note)| note))
 }
 
 fn folder_beside(socket: &Path) -> PathBuf {

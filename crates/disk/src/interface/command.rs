@@ -46,6 +46,9 @@ pub enum Command {
     Learn(Box<Head>),
     /// Like `LookUp`. While that would wait for etcd, it gives `Guessed` if the array has a closed head.
     Guess,
+    /// Uses up the save that this token is reserved for, by a write that changes no byte (A2). It is for a guest that
+    /// writes outside blockpool, and needs no etcd. Only the owner takes it. Gives `Done` once the peers hold that write.
+    UseSaveUp(Token),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use super::logging::replaces_content;
 use super::queries::{confirm_ownership, query};
 use super::steward::order;
 use super::witness::{look, raise, read_head};
-use super::{home, reopen, tidy};
+use super::{home, reopen, reservation, tidy};
 use crate::interface::command::{Command, CommandError, Outcome, Trouble};
 use crate::interface::head::{Head, MarkChange, Tenure};
 use crate::interface::message::{Answer, Finding, Message, Query, Question};
@@ -60,6 +60,7 @@ pub(crate) async fn run(disk: &Disk, command: Command) -> Result<Outcome> {
             disk.learn(&head);
             Ok(*head)
         }
+        Command::UseSaveUp(token) => reservation::use_up(disk, token).await,
         Command::Delete => delete(disk).await,
         Command::Reopen(accepted) => order(disk, Aim::Reopen(accepted)).await,
     };

@@ -2,9 +2,14 @@
 
 use super::array::Array;
 use super::inherit::Inheritance;
+use super::queries::read_as_owner;
+use crate::interface::command::{CommandError, Trouble};
 use crate::interface::head::{Head, VmMarks};
+use crate::runtime::signal::race;
 use crate::state::disk::{Aim, Disk};
-use blockpool_block::Attachments;
+use crate::state::log::Piece;
+use crate::state::stream::Pending;
+use blockpool_block::{Attachments, Token};
 use blockpool_store::View;
 
 /// What the head should say, if the sealed log shows that its reserved token has written.
@@ -21,6 +26,35 @@ pub(super) async fn after_log(disk: &Disk, head: &Head, aim: &Aim, log: &Inherit
         marks: VmMarks { used: true, saved: false, ..head.marks },
         ..head.clone()
     })
+}
+
+/// Writes the first block again as it is, unless this epoch has had a write. The next takeover finds that like the guest's.
+pub(super) async fn use_up(disk: &Disk, token: Token) -> Result<Head, CommandError> {
+    let head = disk.state().serving().map(|owner| owner.head.clone()).ok_or(Trouble::Contended)?;
+    if head.reserved() != Some(token) {
+        return Ok(head);
+    }
+    if head.peers().len() < disk.config.replicas {
+        return Err(Trouble::PeerFailed.into());
+    }
+    let epoch = head.epoch;
+    let write = async {
+        let first = read_as_owner(disk, epoch, 0..1).await.and_then(|mut blocks| blocks.pop());
+        if let Some(owner) = disk.state().owner_of(epoch).filter(|owner| !owner.stream.has_new_write()) {
+            let first = first.ok_or(Trouble::Damaged("its first block can't be read".into()))?;
+            let mut piece = Piece::new(&disk.memory.own, false);
+            piece.push(0..1, disk.memory.store.pin(first));
+            owner.stream.number(disk, Pending { piece, parts: Vec::new() });
+            disk.touch(disk.id());
+        }
+        std::future::pending().await
+    };
+    let ended = disk.until(|state| match state.owner_of(epoch) {
+        Some(owner) => (owner.stream.committed() > owner.stream.inherited()).then_some(Ok(())),
+        None => Some(Err(Trouble::Contended)),
+    });
+    race(ended, write).await?;
+    Ok(head)
 }
 
 /// For a rescue file whose holder has gone. The folder can't tell inherited writes from new ones, so they count too.

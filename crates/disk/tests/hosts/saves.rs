@@ -69,6 +69,38 @@ fn a_restore_can_be_repeated_unless_its_guest_has_written() {
 }
 
 #[test]
+fn a_guest_that_writes_elsewhere_has_its_save_used_up_without_etcd_and_no_byte_changes() {
+    for (is_drained, writes_meanwhile) in [(false, false), (true, false), (true, true)] {
+        let (mut rig, disk) = saved_vm();
+        if is_drained {
+            rig.command(0, disk, Command::Drain).unwrap();
+        }
+        let (guest, token) = restore(&mut rig, 1, disk).unwrap();
+        rig.faults.without_etcd = (0..4).collect();
+        let tag = rig.begin(1, disk, Command::UseSaveUp(token));
+        if writes_meanwhile {
+            rig.write(guest, 0, 1);
+        }
+        rig.finish(tag).unwrap();
+        rig.assert_written(guest, 0, 4);
+        rig.kill(1);
+        rig.faults.without_etcd.clear();
+        rig.run(10);
+        assert_eq!(restore(&mut rig, 2, disk).map(drop), Err(CommandError::Refused(Refusal::ChangedSince)));
+    }
+}
+
+#[test]
+fn a_late_word_of_an_earlier_restore_uses_no_save_up() {
+    let (mut rig, disk) = saved_vm();
+    let (guest, earlier) = restore(&mut rig, 1, disk).unwrap();
+    rig.disconnect(guest);
+    restore(&mut rig, 1, disk).unwrap();
+    rig.command(1, disk, Command::UseSaveUp(earlier)).unwrap();
+    restore(&mut rig, 2, disk).unwrap();
+}
+
+#[test]
 fn a_write_that_is_only_in_a_rescue_file_uses_the_save_up() {
     for writes in [false, true] {
         let (mut rig, disk) = saved_vm();
