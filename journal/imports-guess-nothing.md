@@ -18,6 +18,16 @@ The price is that Ubuntu's cloud images, which are qcow2 files named `.img`, nee
 A container shows a cut, and a raw pipe can't, so it needs `--size` or `--sha256`. A compressed one was let through at first. But in `dd | gzip` the compressor ends its stream in order when `dd` fails, and a parallel compressor dies between two streams.
 A file that was made in that way looks whole too, and so does one whose writer on another machine has paused. Only a checksum or a size shows those.
 
+That left a file of pbzip2, pzstd or bgzip that is cut between two streams, and any raw file that is cut, to be imported as a shorter image (`cut-between-streams-is-imported`).
+
+| Option | Result |
+|---|---|
+| Demand `--size` for a file with several streams | It refuses every whole file of those programs, and misses a cut after the first stream |
+| Take a last stream of full length for a cut | Disks and streams are both multiples of a power of two, so whole files end like that too |
+| **Compare the length with the disk's own partition table** | It needs no option, and covers uncompressed files too. A GPT's backup is not demanded, since tools that shrink images drop it |
+
+A disk without a table can't be told. Its first streams are, byte for byte, the whole file of a shorter disk.
+
 ## Holes
 
 | Option | Result |

@@ -2,7 +2,9 @@
 
 use crate::disks::adopt::Companions;
 use crate::folders::{compare_home, open_closed};
-use crate::images::unpack::{Packing, Sha256, ensure_has_checksum, ensure_looks_unpacked, unpack};
+use crate::images::unpack::{
+    Packing, Sha256, ensure_has_checksum, ensure_has_its_partitions, ensure_looks_unpacked, unpack,
+};
 use crate::images::volumes::{Stamp, open_afresh};
 use crate::images::writers::ensure_no_writer;
 use crate::names::claims::path_in_command;
@@ -80,6 +82,9 @@ impl Operator {
         let check = async |raw: &File, raw_bytes: u64| {
             if content == Content::RawOnly && packing.container.is_none() && source.is_none() {
                 ensure_looks_unpacked(raw, packing).with_context(cant_import)?;
+                if !shows_a_cut {
+                    ensure_has_its_partitions(raw, raw_bytes).with_context(cant_import)?;
+                }
             }
             if let Some(expected) = declared.size_bytes {
                 let differs =

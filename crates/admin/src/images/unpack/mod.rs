@@ -7,6 +7,7 @@ mod convert;
 mod gzip;
 mod layout;
 mod packing;
+mod partitions;
 
 pub use checksum::Sha256;
 pub use packing::Packing;
@@ -14,7 +15,7 @@ pub use packing::Packing;
 use crate::images::formats::{Compression, Format, HEAD_BYTES, VHD_FOOTER_BYTES, is_fixed_vhd};
 use crate::names::limits::check_size;
 use crate::{Bars, notice};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use checksum::Checked;
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
@@ -113,6 +114,17 @@ pub(crate) fn ensure_looks_unpacked(raw: &File, undone: Packing) -> Result<()> {
         "it looks like a {look} file, and neither its name nor --format says so; if it is one, add --format {packing}; \
          if it is a raw disk, {as_is} --as-is"
     )
+}
+
+/// For a raw disk whose size and checksum the operator has not given.
+pub(crate) fn ensure_has_its_partitions(raw: &File, size_bytes: u64) -> Result<()> {
+    let end = partitions::end_of_partitions(raw, size_bytes)?;
+    ensure!(
+        end <= size_bytes,
+        "it seems cut short: its disk has {size_bytes} bytes, but a partition ends at {end}; get it again, or if it is \
+         whole, add --size {size_bytes}B"
+    );
+    Ok(())
 }
 
 /// None unless a further step of unpacking seems to be needed, and could be asked for.
