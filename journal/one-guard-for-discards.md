@@ -35,6 +35,15 @@ Both defaults lose something. Dropping the switch lets later users inherit data.
 The backup's head records the switch, but not the purpose. So the command demands a choice. With `on` the disk is marked as used, so that no guest boots from the last user's data.
 At first a disk that came back under its own name kept the switch. But whoever restores a desktop's content expects to find it after the boot, and may have deleted the backup by then.
 
-## Left as it was
+## The readers of a silent host
 
-A delete doesn't wait for the readers of a silent host. Such a reader gets errors and no wrong data, and one dead host must not stop every delete.
+At first a delete asked only the hosts that answered, since one dead host must not stop every delete. So a restart of a daemon was enough for a delete to take the disk of a running backup, or a VM's shared CD (`delete-takes-disk-of-silent-hosts-reader`).
+
+| Option | Result |
+|---|---|
+| Refuse while any host is silent | A fleet nearly always has one, so operators would learn to add `--force`, which also takes snapshots |
+| Refuse only while a member is silent | A host is no member 3 s later, and its readers still wait |
+| Note each reader in etcd in its handshake | Readers must work without etcd, and 4,000 VMs with a CD would write 4,000 keys in a storm |
+| **Each host keeps one key with the disks that it has readers of** | Only those disks wait for that host. The key is written when the set changes, at most once a second |
+
+It misses a reader from the last 2 s before the silence, and one that came while etcd was down and whose host was gone before etcd was back. Such a reader gets errors, and no wrong data.

@@ -1,8 +1,9 @@
 //! Looks after the users that have no connection: locks their plain disks' volumes, and forgets those that have ended.
+//! It also tells etcd of the readers, for the time when this daemon is away.
 
 use super::home_locks::HomeLocks;
 use super::users::Users;
-use blockpool_block::{Map, Standing};
+use blockpool_block::{HostId, Map, Standing};
 use blockpool_cluster::etcd::Etcd;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -10,9 +11,10 @@ use tokio::time::sleep;
 /// A volume stays locked for up to this long after its idle VM, or that VM's token, has ended.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-pub async fn look_after(users: Users, home_locks: HomeLocks, etcd: Etcd) {
-    // A token that has ended keeps its entry, with no lock.
+pub async fn look_after(users: Users, home_locks: HomeLocks, etcd: Etcd, host: HostId) {
     tokio::spawn(forget_writers_of_gone_disks(users.clone(), etcd.clone()));
+    tokio::spawn(tell_of_readers(users.clone(), etcd.clone(), host));
+    // A token that has ended keeps its entry, with no lock.
     let mut locks = Map::default();
     loop {
         users.forget_ended();
@@ -28,6 +30,19 @@ pub async fn look_after(users: Users, home_locks: HomeLocks, etcd: Etcd) {
             {
                 locks.insert(token, None);
             }
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+/// A disk is told of at its second look, so a tool that only glances at one costs etcd nothing.
+async fn tell_of_readers(users: Users, etcd: Etcd, host: HostId) {
+    let (mut before, mut told) = (users.read_disks(), None);
+    loop {
+        let now = users.read_disks();
+        let lasting = &std::mem::replace(&mut before, now) & &before;
+        if told.as_ref() != Some(&lasting) {
+            told = etcd.note_read_disks(host, &lasting).await.is_ok().then_some(lasting);
         }
         sleep(LOOK_EVERY).await;
     }

@@ -132,7 +132,7 @@ pub async fn start(
     let catalog =
         Catalog::new(etcd.clone(), mailbox.clone(), me.host, matches!(config.array, ArrayConfig::Files { .. }));
     let home_locks = HomeLocks::new(array.clone());
-    tokio::spawn(idle_users::look_after(users.clone(), home_locks.clone(), etcd.clone()));
+    tokio::spawn(idle_users::look_after(users.clone(), home_locks.clone(), etcd.clone(), me.host));
     let handshakes = Handshakes {
         mailbox: mailbox.clone(),
         catalog,

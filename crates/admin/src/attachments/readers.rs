@@ -3,14 +3,15 @@
 use crate::attachments::in_use::ANSWER_TO_DISCARD_WITHIN;
 use crate::{Operator, first_failure};
 use anyhow::{Context, Result, bail};
-use blockpool_block::DiskId;
+use blockpool_block::{DiskId, HostId};
 use blockpool_cluster::etcd::{HostEntry, LiveHost, Named};
 use blockpool_cluster::links::{Content, Reader};
 use blockpool_cluster::pins::{Pin, pinned_disk};
 use blockpool_nbd::{Address, Uri};
-use futures::future::join_all;
-use std::collections::BTreeSet;
+use futures::future::{join_all, try_join_all};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 use tokio::time::{sleep, timeout};
 
@@ -64,11 +65,32 @@ impl Operator {
         Ok(self.find_name(name).await?.with_context(unknown)?.named)
     }
 
+    async fn readers_at(&self, address: SocketAddr) -> Option<Vec<Reader>> {
+        let question = async { self.contacts.client(address).await.ok()?.readers().await.ok() };
+        timeout(ANSWER_TO_DISCARD_WITHIN, question).await.ok().flatten()
+    }
+
+    /// For each of these disks, a host that has told etcd of a reader and doesn't deny that now. It may be silent.
+    pub(crate) async fn noted_readers(&self, disks: &BTreeSet<DiskId>) -> Result<BTreeMap<DiskId, String>> {
+        let ask = async |(host, noted): (HostId, BTreeSet<DiskId>)| {
+            let (mut read, mut found) = (&noted & disks, Vec::new());
+            if !read.is_empty()
+                && let Some(host) = self.etcd.host(host).await?.filter(|it| !it.retired && !it.powered_off)
+            {
+                if let Some(readers) = self.readers_at(host.address).await {
+                    read.retain(|disk| readers.iter().any(|it| it.disk == *disk));
+                }
+                found.extend(read.into_iter().map(|disk| (disk, host.name.clone())));
+            }
+            anyhow::Ok(found)
+        };
+        Ok(try_join_all(self.etcd.read_disks().await?.into_iter().map(ask)).await?.into_iter().flatten().collect())
+    }
+
     /// A silent host's readers are left out, since one host's failure must not stop every delete and migration.
     async fn readers(&self, is_meant: impl Fn(&Reader) -> bool) -> Result<Vec<HostsReader>> {
         let ask = async |host: &LiveHost| {
-            let question = async { self.contacts.client(host.address).await.ok()?.readers().await.ok() };
-            let readers = timeout(ANSWER_TO_DISCARD_WITHIN, question).await.ok().flatten().unwrap_or_default();
+            let readers = self.readers_at(host.address).await.unwrap_or_default();
             Vec::from_iter(readers.into_iter().map(|reader| HostsReader { host: host.name.clone(), reader }))
         };
         let members = self.contacts.members().await?;

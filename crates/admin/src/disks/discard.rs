@@ -16,7 +16,7 @@ use blockpool_block::{DiskId, DiskRecord, Image, Token, Volume, VolumeId};
 use blockpool_cluster::etcd::Versions;
 use blockpool_disk::{Head, Tenure};
 use blockpool_store::{Content, Description, Purpose, Snapshot};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 use tokio::time::timeout;
 
@@ -146,17 +146,24 @@ pub(crate) struct Guard<'a> {
     /// This and the readers are empty if the command is forced.
     saves: Vec<(DiskId, Versions)>,
     readers: Vec<HostsReader>,
+    /// Those that only etcd may know of, by their hosts' names.
+    noted_readers: BTreeMap<DiskId, String>,
 }
 
 impl<'a> Guard<'a> {
     pub async fn new(operator: &'a Operator, force: Force) -> Result<Guard<'a>> {
         let saves = if force == Force::No { operator.etcd.versions_at_all_saves().await? } else { Vec::new() };
-        Ok(Guard { operator, force, saves, readers: Vec::new() })
+        Ok(Guard { operator, force, saves, readers: Vec::new(), noted_readers: BTreeMap::new() })
     }
 
     pub async fn for_deleting(operator: &'a Operator, force: Force, disks: &BTreeSet<DiskId>) -> Result<Guard<'a>> {
         let guard = Guard::new(operator, force).await?;
-        Ok(if force == Force::No { Guard { readers: operator.lasting_readers(disks).await?, ..guard } } else { guard })
+        if force == Force::Yes {
+            return Ok(guard);
+        }
+        let readers = operator.lasting_readers(disks).await?;
+        let unread = disks.iter().copied().filter(|disk| readers.iter().all(|it| it.reader.disk != *disk)).collect();
+        Ok(Guard { noted_readers: operator.noted_readers(&unread).await?, readers, ..guard })
     }
 
     async fn ensure_is_needless(&self, disk: &DiskRecord, heads: &Heads) -> Result<()> {
@@ -166,6 +173,12 @@ impl<'a> Guard<'a> {
             self.ensure_no_save_reads_any_of(name).await?;
             if let Some(reader) = self.readers.iter().find(|it| it.reader.disk == disk.id) {
                 bail!("disk {name} is being read by {reader}; end that reader, or add --force");
+            }
+            if let Some(host) = self.noted_readers.get(&disk.id) {
+                bail!(
+                    "disk {name} was being read on {host} when that was last heard of; wait until that host is back, or \
+                     if the reader has ended, add --force"
+                );
             }
             operator.ensure_detached(name, heads).await?;
             ensure_has_no_dependent(name, newest)?;

@@ -18,6 +18,7 @@ mod lease;
 mod membership;
 mod pruning;
 mod quorum;
+mod readers;
 mod rebuild;
 mod registry;
 mod saves;

@@ -21,6 +21,7 @@ use blockpool_cluster::links::{Reader, TokenUser};
 use blockpool_cluster::pins::is_plain;
 use lasting::LastingNotes;
 use notebook::Notebook;
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -65,6 +66,10 @@ impl User {
     fn is_unplugged(&self) -> bool {
         let reader = self.note.reading.and(self.note.process);
         reader.is_some_and(|process| libvirt::has_closed(process, &self.note.export, self.nodes.as_ref()))
+    }
+
+    fn counts_as_reader(&self) -> bool {
+        self.note.token.is_none() && (self.visits > 0 || !self.is_unseen_reader())
     }
 
     /// It stands for every reader of that export on a machine.
@@ -204,8 +209,12 @@ impl Users {
     }
 
     pub fn readers(&self) -> Vec<Reader> {
-        let notes = self.living(|it| it.note.token.is_none() && (it.visits > 0 || !it.is_unseen_reader()));
-        notes.iter().filter_map(Note::reader).collect()
+        self.living(User::counts_as_reader).iter().filter_map(Note::reader).collect()
+    }
+
+    /// The disks of those readers, without a look at their processes.
+    pub fn read_disks(&self) -> BTreeSet<DiskId> {
+        self.state().users.values().filter(|it| it.counts_as_reader()).filter_map(|it| it.note.disk).collect()
     }
 
     /// The operator's word that those whose connections were ended will not come back.
