@@ -49,4 +49,6 @@ pub use interface::head::{BadHead, Head, HeadFormat, MAX_REPLICAS, MarkChange, S
 pub use interface::message::{self, Message};
 pub use interface::output::{Output, Work};
 pub use interface::status::{DiskStatus, LogStatus, Role, Stats, Throttled};
+pub use interface::succession::Succession;
+pub use procedures::reservation::folder_may_have_write;
 pub use state::watch::NOTICE;

@@ -2,10 +2,10 @@
 
 use crate::Operator;
 use crate::disks::last_head::next_epoch;
-use crate::folders::{Storage, open_closed};
+use crate::folders::{Storage, open_closed, page_cache};
 use anyhow::{Context, Result};
 use blockpool_block::{AttachmentChange, DiskRecord};
-use blockpool_disk::{Command, Head, MarkChange, NOTICE, Tenure, Witness};
+use blockpool_disk::{Command, Head, MarkChange, NOTICE, Succession, Tenure, Witness, folder_may_have_write};
 
 impl Operator {
     /// A lone owner may be only cut off, so it gets a notice (S15). None if the head has changed meanwhile.
@@ -38,37 +38,37 @@ impl Operator {
         if self.etcd.raise_witness(disk.id, Witness { head: head.clone(), drained: None }).await?.head != head {
             return Ok(None);
         }
-        let attachments = change.map_or(Ok(head.attachments), |change| head.attachments.after(change))?;
-        let marks = head.marks.after(marks);
-        if marks != head.marks && seen != head.attachments_since {
+        if head.marks.after(marks) != head.marks && seen != head.attachments_since {
             return Ok(None);
         }
-        let is_unchanged = (attachments, marks) == (head.attachments, head.marks);
-        if change.is_some() && is_unchanged {
+        let wanted = |head: &Head| -> Result<Succession> {
+            let attachments = change.map_or(Ok(head.attachments), |change| head.attachments.after(change))?;
+            Ok(Succession { attachments, marks: head.marks.after(marks), ..head.as_it_is() })
+        };
+        if change.is_some() && wanted(&head)? == head.as_it_is() {
             return Ok(Some(head));
         }
         let Some(head) = self.after_notice(disk, head).await? else { return Ok(None) };
         // S6, from a closed head or a rescue file.
-        let mut next = match head.tenure {
+        let closing = |next, base| Succession { base, tenure: Tenure::Closed, needs_upkeep: true, ..next };
+        let succession = match head.tenure {
             Tenure::Deleted => return Ok(None),
-            Tenure::Closed => Head { attachments, marks, ..head.clone() },
-            Tenure::Open { .. } if head.is_alone => {
-                Head { attachments, marks, tenure: Tenure::Closed, needs_upkeep: true, ..head.clone() }
-            }
+            Tenure::Closed => wanted(&head)?,
+            Tenure::Open { .. } if head.is_alone => closing(wanted(&head)?, head.base),
             Tenure::Open { .. } => {
-                match blockpool_store::find_rescue(&Storage::of(&self.array), disk.id, head.epoch).await? {
-                    Some(base) => {
-                        Head { attachments, marks, base, tenure: Tenure::Closed, needs_upkeep: true, ..head.clone() }
-                    }
-                    None => return Ok(None),
-                }
+                let storage = Storage::of(&self.array);
+                let Some(end) = blockpool_store::find_rescue(&storage, disk.id, head.epoch).await? else {
+                    return Ok(None);
+                };
+                // A2.
+                let uses_save = head.reserved().is_some()
+                    && folder_may_have_write(&storage, &page_cache(), disk.id, &head, end).await;
+                closing(wanted(&if uses_save { head.with_save_used() } else { head.clone() })?, end)
             }
         };
-        if next != head {
-            next = next.renewed(next_epoch(&head, None)?);
-            if !is_unchanged {
-                next.attachments_since = next.epoch.number;
-            }
+        let mut next = head.clone();
+        if succession != head.as_it_is() {
+            next = head.successor(next_epoch(&head, None)?, succession);
             if !self.replace_head(disk.id, Some(&head), next.clone()).await? {
                 return Ok(None);
             }

@@ -8,3 +8,4 @@ pub(crate) mod head;
 pub mod message;
 pub(crate) mod output;
 pub(crate) mod status;
+pub(crate) mod succession;

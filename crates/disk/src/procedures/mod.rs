@@ -20,7 +20,7 @@ mod read_ahead;
 pub(crate) mod reopen;
 pub(crate) mod requests;
 pub(crate) mod rescue;
-mod reservation;
+pub(crate) mod reservation;
 mod room;
 pub(crate) mod snapshots;
 mod spare;

@@ -4,28 +4,23 @@ use super::array::Array;
 use super::inherit::Inheritance;
 use super::queries::read_as_owner;
 use crate::interface::command::{CommandError, Trouble};
-use crate::interface::head::{Head, VmMarks};
+use crate::interface::head::Head;
 use crate::runtime::signal::race;
 use crate::state::disk::{Aim, Disk};
 use crate::state::log::Piece;
 use crate::state::stream::Pending;
-use blockpool_block::{Attachments, Token};
-use blockpool_store::View;
+use blockpool_block::{DiskId, Token};
+use blockpool_store::{Io, PageCache, Position, View};
 
 /// What the head should say, if the sealed log shows that its reserved token has written.
 pub(super) async fn after_log(disk: &Disk, head: &Head, aim: &Aim, log: &Inheritance) -> Option<Head> {
     // A closed disk takes no writes, and these two aims leave no last writer.
-    let token =
-        head.reserved().filter(|_| head.owner().is_some() && !matches!(aim, Aim::Reopen(_) | Aim::Clear { .. }))?;
+    head.reserved().filter(|_| head.owner().is_some() && !matches!(aim, Aim::Reopen(_) | Aim::Clear { .. }))?;
     let has_written = match log.has_new_write {
         Some(told) => told,
-        None => log.mark != head.base && Box::pin(folder_may_have_write(disk, head, log)).await,
+        None => Box::pin(folder_may_have_write(&Array::of(disk), &disk.pages, disk.id(), head, log.mark)).await,
     };
-    has_written.then(|| Head {
-        attachments: Attachments { last_writer: Some(token), ..head.attachments },
-        marks: VmMarks { used: true, saved: false, ..head.marks },
-        ..head.clone()
-    })
+    has_written.then(|| head.with_save_used())
 }
 
 /// Writes the first block again as it is, unless this epoch has had a write. The next takeover finds that like the guest's.
@@ -57,10 +52,13 @@ pub(super) async fn use_up(disk: &Disk, token: Token) -> Result<Head, CommandErr
     Ok(head)
 }
 
-/// For a rescue file whose holder has gone. The folder can't tell inherited writes from new ones, so they count too.
-async fn folder_may_have_write(disk: &Disk, head: &Head, log: &Inheritance) -> bool {
-    let array = Array::of(disk);
-    let logged = async |at| View::open(&array, &disk.pages, disk.id(), at).await.ok().map(|view| view.logged_bytes());
+/// For a rescue file whose holder has gone, and which ends at `end`. The folder can't tell inherited writes from new
+/// ones, so they count too.
+pub async fn folder_may_have_write(io: &impl Io, pages: &PageCache, disk: DiskId, head: &Head, end: Position) -> bool {
+    if end == head.base {
+        return false;
+    }
+    let logged = async |at| View::open(io, pages, disk, at).await.ok().map(|view| view.logged_bytes());
     let before = logged(head.base).await;
-    before.is_none() || before != logged(log.mark).await
+    before.is_none() || before != logged(end).await
 }

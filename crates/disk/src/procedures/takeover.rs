@@ -4,8 +4,9 @@ use super::inherit::{Inheritance, ask_for_rescue, inherit_confirmed, while_telli
 use super::witness::{look, read_head, witness};
 use super::{array, bookkeeping, detour, home, logging, probe, reopen, reservation};
 use crate::interface::command::{CommandError, Trouble};
-use crate::interface::head::{Head, HeadFormat, Switches, Tenure, VmMarks};
+use crate::interface::head::{Head, Switches, Tenure, VmMarks};
 use crate::interface::message::Message;
+use crate::interface::succession::Succession;
 use crate::runtime::io::Backoff;
 use crate::state::disk::{Aim, Disk, State};
 use crate::state::log::Piece;
@@ -257,34 +258,21 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
         Wanted::Closed if log.pieces.is_empty() => Tenure::Closed,
         Wanted::Closed | Wanted::Open => Tenure::Open { owner: disk.io.me, peers: choose_peers(disk, head, log)? },
     };
-    let replaces = matches!(aim, Aim::Reopen(_) | Aim::Clear { .. });
-    let keeps_attachments = (plan.attachments, plan.marks) == (head.attachments, head.marks) && !replaces;
-    let mut content_since = if replaces { number } else { head.content_since };
-    // A new one would stop the earlier connections too (D16).
-    if planted!(ReopenKeepsTokens) && matches!(aim, Aim::Reopen(_)) {
-        content_since = head.content_since;
-    }
-    let saved = plan.marks.saved && !replaces;
-    // That mark ends with its VM.
-    let restarts_at_poweroff = plan.marks.restarts_at_poweroff && (saved || !plan.attachments.is_empty());
+    // New content would stop the earlier connections too (D16).
+    let replaces_content =
+        matches!(aim, Aim::Clear { .. }) || matches!(aim, Aim::Reopen(_)) && !planted!(ReopenKeepsTokens);
     let has_no_peer = disk.config.replicas > 0 && matches!(&tenure, Tenure::Open { peers, .. } if peers.is_empty());
     let is_at_work = matches!(tenure, Tenure::Open { .. }) || matches!(aim, Aim::Tidy { is_done: false, .. });
+    let Plan { attachments, marks, switches, needs_upkeep, .. } = *plan;
+    let next = Succession { tenure, base: log.mark, attachments, marks, switches, needs_upkeep, replaces_content };
+    let next = head.successor(Epoch { number, nonce: disk.io.random() }, next);
     Ok(Head {
-        epoch: Epoch { number, nonce: disk.io.random() },
-        base: log.mark,
-        attachments: plan.attachments,
-        attachments_since: if keeps_attachments { head.attachments_since } else { number },
-        marks: VmMarks { saved, restarts_at_poweroff, ..plan.marks },
-        content_since,
         home_writer: home_writer(disk, &disk.state(), newest, plan, log, is_at_work),
-        needs_upkeep: plan.needs_upkeep && tenure == Tenure::Closed,
         // Only a reopen makes a log that no holder has had.
         undoes_strays: !log.pieces.is_empty() && (head.undoes_strays || log.source.is_none()),
         is_alone: has_no_peer && (log.pieces.is_empty() || planted!(TakeOverAlone)),
         inherits_log: !log.pieces.is_empty(),
-        switches: plan.switches,
-        tenure,
-        format: HeadFormat::Third,
+        ..next
     })
 }
 

@@ -495,6 +495,24 @@ fn a_refused_restore_leaves_all_disks_to_a_restored_vm_whose_host_is_silent() {
 }
 
 #[test]
+fn a_write_uses_the_save_up_although_the_disk_is_detached_while_no_host_runs() {
+    let cluster = cluster_of_clones();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[1..]);
+    let saved = libvirt.start();
+    libvirt.release_with(&libvirt.xml(&saved), "saved");
+    libvirt.launch(Some("restore"), &saved).unwrap();
+    libvirt.assert_writes(1);
+    cluster.kill(Node::Etcd(0)).unwrap();
+    let hosts = [0, 1, 2].map(Node::Host);
+    hosts.iter().for_each(|host| cluster.signal(*host, libc::SIGTERM));
+    wait_until("the hosts have ended", || !hosts.iter().any(|host| cluster.is_running(*host)));
+    cluster.restart(Node::Etcd(0)).unwrap();
+    cluster.detach_all(DISKS[1]);
+    hosts.iter().for_each(|host| cluster.restart(*host).unwrap());
+    assert_refused(libvirt.launch(Some("restore"), &saved), CHANGED);
+}
+
+#[test]
 fn a_restore_without_a_write_can_be_repeated_although_only_a_rescue_file_is_left() {
     let cluster = cluster_of_clones();
     let libvirt = Libvirt::new(&cluster, 0, &DISKS[1..]);

@@ -1,0 +1,57 @@
+//! What follows from one head to the next. Hosts and commands both make their heads here.
+
+use super::head::{Head, Switches, Tenure, VmMarks};
+use blockpool_block::Attachments;
+use blockpool_store::{Epoch, Position};
+
+/// What the maker of a head decides.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Succession {
+    pub tenure: Tenure,
+    pub base: Position,
+    pub attachments: Attachments,
+    pub marks: VmMarks,
+    pub switches: Switches,
+    /// Counts only if the disk is closed.
+    pub needs_upkeep: bool,
+    /// It begins a reset, a revert or a reopen (D16).
+    pub replaces_content: bool,
+}
+
+impl Head {
+    /// The succession that changes nothing.
+    pub fn as_it_is(&self) -> Succession {
+        let Head { tenure, base, attachments, marks, switches, needs_upkeep, .. } = self.clone();
+        Succession { tenure, base, attachments, marks, switches, needs_upkeep, replaces_content: false }
+    }
+
+    /// What only an owner can know stays as it is: its log, its peers' absence, and the home writer.
+    pub fn successor(&self, epoch: Epoch, next: Succession) -> Head {
+        let Succession { tenure, base, attachments, marks, switches, needs_upkeep, replaces_content } = next;
+        let keeps_attachments = (attachments, marks) == (self.attachments, self.marks) && !replaces_content;
+        let saved = marks.saved && !replaces_content;
+        // That mark ends with its VM.
+        let restarts_at_poweroff = marks.restarts_at_poweroff && (saved || !attachments.is_empty());
+        let head = Head {
+            base,
+            attachments,
+            attachments_since: if keeps_attachments { self.attachments_since } else { epoch.number },
+            marks: VmMarks { saved, restarts_at_poweroff, ..marks },
+            content_since: if replaces_content { epoch.number } else { self.content_since },
+            needs_upkeep: needs_upkeep && tenure == Tenure::Closed,
+            switches,
+            tenure,
+            ..self.clone()
+        };
+        head.renewed(epoch)
+    }
+
+    /// The same, once the guest of its [reserved](Head::reserved) token is known to have written (A2).
+    pub fn with_save_used(&self) -> Head {
+        Head {
+            attachments: Attachments { last_writer: self.writer(), ..self.attachments },
+            marks: VmMarks { used: true, saved: false, ..self.marks },
+            ..self.clone()
+        }
+    }
+}
