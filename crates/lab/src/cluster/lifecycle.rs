@@ -3,7 +3,7 @@
 use super::layout::Layout;
 use super::ports::Ports;
 use super::process::Process;
-use super::{Lab, LabSpec, Metrics, Node, boots, scrape};
+use super::{Lab, LabSpec, Metrics, Node, boots, cores, scrape};
 use crate::json_file;
 use anyhow::{Context, Result, bail, ensure};
 use std::fs::{self, DirBuilder};
@@ -41,7 +41,12 @@ impl Lab {
         json_file::replace(&Layout::file(dir), &layout)?;
 
         // From here on, an error drops the lab, which ends whatever has started.
-        let lab = Lab { guardian: Some(Guardian::start(&layout)?), layout, _ports: Some(ports) };
+        let guardian = Some(Guardian::start(&layout)?);
+        let mut lab = Lab { guardian, layout, _ports: Some(ports), delay_lines: Vec::new() };
+        if let Some(network) = lab.layout.network() {
+            network.create(&lab.nodes())?;
+            lab.delay_lines = network.shape(&lab.nodes(), &spec.links, spec.hosts)?;
+        }
         lab.start_all()?;
         Ok(lab)
     }
@@ -68,9 +73,6 @@ impl Lab {
         let layout = &self.layout;
         DirBuilder::new().mode(0o700).recursive(true).create(layout.socket_dir())?;
         layout.write_configuration()?;
-        if let Some(network) = layout.network() {
-            network.create(&self.nodes())?;
-        }
         let services: Vec<Node> = layout.array().into_iter().chain(layout.etcd_members()).collect();
         self.start_here(services)?;
         if layout.spec.hosts > 0 && self.is_here(Node::Etcd(0)) && !self.has_early_programs() {
@@ -126,6 +128,7 @@ impl Lab {
         let mut command = self.layout.command(node);
         command.stdin(Ports::join(self.layout.ports.clone())?.as_stdin()?);
         boots::power_on(&self.layout, node)?;
+        cores::confine(&mut command, self.spec(), node)?;
         if let Some(network) = self.layout.network() {
             network.place(&mut command, Some(node))?;
         }

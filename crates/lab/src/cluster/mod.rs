@@ -6,10 +6,13 @@ mod attachments;
 mod boots;
 pub mod cli;
 mod configure;
+mod cores;
+mod delay_line;
 mod disks;
 mod faults;
 mod layout;
 mod lifecycle;
+mod links;
 mod manager;
 mod manifest;
 mod metrics;
@@ -24,6 +27,7 @@ mod spec;
 pub use blockpool_admin::Attached;
 pub use boots::move_writers_to_earlier_boot;
 pub use disks::folder_of;
+pub use links::Links;
 pub use manager::{Arrival, Manager, export_name};
 pub use manifest::{ArrayInfo, EtcdInfo, HostInfo};
 pub use metrics::{Metrics, scrape};
@@ -54,12 +58,13 @@ pub struct Lab {
     guardian: Option<Guardian>,
     /// Its maker keeps the claim too, which would otherwise end in a power cut of all its processes.
     _ports: Option<ports::Ports>,
+    delay_lines: Vec<delay_line::DelayLine>,
 }
 
 impl Lab {
     /// Picks up a lab that is running, and leaves it running.
     pub fn open(dir: &Path) -> Result<Lab> {
-        Ok(Lab { layout: Layout::load(dir)?, guardian: None, _ports: None })
+        Ok(Lab { layout: Layout::load(dir)?, guardian: None, _ports: None, delay_lines: Vec::new() })
     }
 
     pub fn dir(&self) -> &Path {

@@ -3,7 +3,8 @@
 //! Each process has a namespace, joined by a bridge in one more namespace, the hub, from which the lab itself works.
 //! None of them has a route to the outside, and the machine's own network is not touched.
 
-use super::Node;
+use super::delay_line::{DelayLine, new_device};
+use super::{Links, Node};
 use anyhow::{Context, Result, bail};
 use std::fs::File;
 use std::io::{self, Write};
@@ -14,6 +15,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 const NAMESPACES: &str = "/run/netns";
+const NETWORK: &str = "10.77.0.0/16";
 const HUB_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 77, 0, 1);
 
 /// Packets are dropped where they arrive, so that the sender gets no error, as with a pulled cable.
@@ -65,6 +67,45 @@ impl Network {
         Ok(())
     }
 
+    /// What a node with a delay sends is routed through a delay line, and then by the hub.
+    pub fn shape(&self, nodes: &[Node], links: &Links, hosts: usize) -> Result<Vec<DelayLine>> {
+        let mut lines = Vec::new();
+        for &node in nodes {
+            let mut way_out = "eth0";
+            if let Some(delay) = links.delay(node, hosts) {
+                way_out = "delayed";
+                let from = self.add_one_way_device(Some(node), way_out)?;
+                let route = format!("route replace {NETWORK} dev {way_out} src {}\n", address(node));
+                self.configure(Some(node), &route)?;
+                lines.push(DelayLine::start(from, self.add_one_way_device(None, &format!("from-{node}"))?, delay)?);
+            }
+            if let Some(bytes_per_second) = links.bytes_per_second(node, hosts) {
+                self.narrow(Some(node), way_out, bytes_per_second)?;
+                self.narrow(None, &node.to_string(), bytes_per_second)?;
+            }
+        }
+        Ok(lines)
+    }
+
+    /// The namespace then takes packets that don't come the way that its answers go, and the hub passes them on.
+    fn add_one_way_device(&self, side: Option<Node>, name: &str) -> Result<File> {
+        let device = self.within(side, || {
+            let device = new_device(name).context("delayed links need /dev/net/tun")?;
+            for interface in std::fs::read_dir("/proc/sys/net/ipv4/conf")? {
+                std::fs::write(interface?.path().join("rp_filter"), "0")?;
+            }
+            std::fs::write("/proc/sys/net/ipv4/ip_forward", if side.is_none() { "1" } else { "0" })?;
+            Ok(device)
+        })?;
+        self.configure(side, &format!("link set dev {name} txqueuelen 10000 up\n")).map(|()| device)
+    }
+
+    /// The queue is long enough to lose nothing.
+    fn narrow(&self, side: Option<Node>, device: &str, bytes_per_second: f64) -> Result<()> {
+        let queue = format!("qdisc add dev {device} root tbf rate {bytes_per_second:.0}bps burst 128kb limit 32mb\n");
+        feed(Command::new("tc").args(["-netns", &self.name(side), "-batch", "-"]), &queue)
+    }
+
     /// Removes whatever of it exists.
     pub fn remove(&self, nodes: &[Node]) -> Result<()> {
         let names = nodes.iter().copied().map(Some).chain([None]).map(|node| self.name(node));
@@ -98,8 +139,12 @@ impl Network {
 
     /// Runs `work` on a thread in the hub. Sockets and threads that it makes stay there.
     pub fn within_hub<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
-        let hub = self.open(None)?;
-        let outcome = std::thread::scope(|scope| scope.spawn(|| enter(&hub).map(|()| work())).join());
+        self.within(None, work)
+    }
+
+    fn within<T: Send>(&self, side: Option<Node>, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+        let namespace = self.open(side)?;
+        let outcome = std::thread::scope(|scope| scope.spawn(|| enter(&namespace).map(|()| work())).join());
         outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?
     }
 

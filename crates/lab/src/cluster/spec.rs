@@ -1,6 +1,6 @@
 //! What a lab is made of.
 
-use super::{Node, Placement};
+use super::{Links, Node, Placement};
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
@@ -31,6 +31,12 @@ pub struct LabSpec {
     pub is_bare_metal: bool,
     /// Each process in a network namespace, so that it can be cut off. Needs root.
     pub namespaces: bool,
+    /// Needs namespaces. Delayed links last only as long as the program that starts the lab.
+    #[serde(default)]
+    pub links: Links,
+    /// Each host's daemon is confined to so many cores, which no other host has.
+    #[serde(default)]
+    pub host_cores: Option<usize>,
     /// Lines of TOML such as `host.sharing=false`, laid over every host's configuration.
     pub settings: Vec<String>,
     /// The folder of `blockpool` and `blockpool-lab`, if they are not beside the running program.
@@ -77,6 +83,8 @@ impl Default for LabSpec {
             prewarm: false,
             is_bare_metal: false,
             namespaces: false,
+            links: Links::default(),
+            host_cores: None,
             settings: Vec::new(),
             programs: None,
             placement: None,
@@ -108,6 +116,7 @@ impl LabSpec {
         );
         ensure!(matches!(self.etcd_members, 1 | 3 | 5), "--etcd-members must be 1, 3 or 5");
         ensure!(self.failure_domains != Some(0), "--failure-domains must be at least 1");
+        ensure!(self.host_cores != Some(0), "--host-cores must be at least 1");
         ensure!(self.array.iops > 0, "--array-iops must be at least 1");
         Ok(())
     }

@@ -36,6 +36,8 @@ pub fn write(init: Init) -> Result<()> {
     let seed = conditions.mark(seed);
     let setup = Setup { seed, conditions, programs, index: init.index, settings: init.settings, ..usual };
     setup.check()?;
+    ensure!(!conditions.links.are_shaped(), "separate machines have links of their own; shape those instead");
+    ensure!(conditions.busy_guests.is_none(), "--busy-guests is only for `blockpool-lab run`");
     let failure_domains = init.failure_domains.unwrap_or(hosts_on.len());
     let description = Description { setup, array_on, etcd_on, hosts_on, first_port, ledger_port, failure_domains };
     description.desktops()?;

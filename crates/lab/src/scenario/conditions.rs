@@ -1,9 +1,10 @@
-//! The conditions of a run: what has happened before it, and how alike its images and desktops are.
+//! The conditions of a run: what has happened before it, how alike its images and desktops are, and its machines.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::Links;
 use crate::content;
 
 /// Between yesterday's storm and a second morning, unless another notice is given.
@@ -65,6 +66,14 @@ pub struct Conditions {
     /// All content compresses 2.2 times, as real content does. Segments then take room on this machine's disk
     #[arg(long)]
     pub compressible: bool,
+    #[command(flatten)]
+    pub links: Links,
+    /// Each host's daemon is confined to so many cores of its own
+    #[arg(long, value_name = "COUNT")]
+    pub host_cores: Option<usize>,
+    /// While desktops run, so many threads spin on each host's cores, as guests' processors would
+    #[arg(long, value_name = "COUNT", requires = "host_cores")]
+    pub busy_guests: Option<usize>,
 }
 
 impl Conditions {
@@ -79,7 +88,9 @@ impl Conditions {
         let switches = [("--prewarm", self.prewarm), ("--alike", self.alike), ("--compressible", self.compressible)];
         let switches = switches.into_iter().filter(|(_, is_on)| *is_on).map(|(name, _)| name.to_owned());
         let notice = self.notice.map(|notice| format!("--notice {notice:?}"));
-        Vec::from_iter(switches.chain(notice)).join(" ")
+        let counts = [("--host-cores", self.host_cores), ("--busy-guests", self.busy_guests)];
+        let counts = counts.into_iter().filter_map(|(name, count)| Some(format!("{name} {}", count?)));
+        Vec::from_iter(switches.chain(notice).chain(self.links.options()).chain(counts)).join(" ")
     }
 
     pub fn hosts_prewarm(&self) -> bool {

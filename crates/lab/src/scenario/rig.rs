@@ -89,7 +89,10 @@ impl Setup {
             sharing: self.against != Rival::PerHost,
             is_bare_metal: true,
             prewarm: self.conditions.hosts_prewarm(),
-            namespaces: matches!(self.scenario, Scenario::StormCut | Scenario::Isolation),
+            namespaces: matches!(self.scenario, Scenario::StormCut | Scenario::Isolation)
+                || self.conditions.links.are_shaped(),
+            links: self.conditions.links,
+            host_cores: self.conditions.host_cores,
             settings: self.settings.clone(),
             programs: self.programs.clone(),
             ..LabSpec::default()
@@ -201,7 +204,8 @@ impl Rig<'_> {
         let (outcome, meddled) = std::thread::scope(|scope| {
             let meddler = scope.spawn(move || meddle(start));
             let start = SystemTime::now() + start.saturating_duration_since(Instant::now());
-            let outcome = generators.play(start, &progress_bar(title, plan.desktops.len()));
+            let play = || generators.play(start, &progress_bar(title, plan.desktops.len()));
+            let outcome = self.lab.with_busy_guests(self.setup.conditions.busy_guests.unwrap_or(0), play);
             anyhow::Ok((outcome?, meddler.join().expect("meddling doesn't panic")?))
         })?;
         outcome.check()?;
