@@ -54,6 +54,31 @@ fn many_desktops_boot_at_once_on_one_host() {
 }
 
 #[test]
+fn desktops_boot_at_once_through_qemu_and_the_rival_leaves_the_hosts_idle() {
+    let nbd = run("warm-boots --desktops 3 --through qemu");
+    assert!(nbd.figure("desktops/writes") > Some(0.0) && nbd.figure("served_mib/local") > Some(0.0));
+    let rival = run("warm-boots --desktops 3 --through page-cache --reads-only");
+    assert_eq!(rival.figure("desktops/reads"), nbd.figure("desktops/reads"));
+    assert_eq!((rival.figure("desktops/writes"), rival.figure("served_mib/local")), (Some(0.0), Some(0.0)));
+}
+
+#[test]
+fn no_write_is_quicker_than_a_delayed_link_and_the_parts_of_the_wait_add_up() {
+    if !Ability::Namespaces.is_here_or_skip() {
+        return;
+    }
+    let report = run("storm-head --start rehearsed --alike --round-trip 10ms..20ms --link-speed 300MB --host-cores 1");
+    assert_eq!(report.further, "--alike --link-speed 300MB --round-trip 10ms..20ms --host-cores 1");
+    assert_eq!((report.figure("desktops/count"), report.figure("desktops/errors")), (Some(12.0), Some(0.0)));
+    assert!(report.figure("write_us/p50") > Some(10_000.0));
+    // Six alike boots have a quarter of the content of six that share nothing.
+    assert!(report.figure("boot_set/image_bytes_per_byte").unwrap() < 0.6);
+    let part = |name| report.figure(&format!("wait_split_s/p99/{name}")).unwrap();
+    let sum: f64 = ["opening", "hits", "other_hosts", "array", "writes"].map(part).iter().sum();
+    assert!((sum / report.figure("wait_s/p99").unwrap() - 1.0).abs() < 0.01, "{sum}");
+}
+
+#[test]
 fn one_host_is_measured_and_gives_back_what_was_written() {
     let output =
         Command::new(LAB).args("one-host --only reads,writes --mib 4 --time 50ms".split(' ')).output().unwrap();

@@ -87,7 +87,7 @@ impl Up {
             namespaces: self.namespaces,
             settings: self.settings,
             programs: self.programs,
-            placement: None,
+            ..LabSpec::default()
         };
         let lab = Lab::up(&self.dir, &spec)?;
         let (dir, config) = (lab.dir().to_owned(), lab.config_path());

@@ -106,7 +106,7 @@ impl Lab {
     pub fn restart_array_as(&self, array: ArraySpec) -> Result<()> {
         let mut layout = self.layout.clone();
         layout.spec.array = array;
-        Lab { layout, guardian: None, _ports: None }.restart(Node::Array)
+        Lab::of(layout).restart(Node::Array)
     }
 
     /// Starts a node that has ended, without waiting. A host can't serve until it has reached etcd.

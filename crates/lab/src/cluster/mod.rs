@@ -64,7 +64,11 @@ pub struct Lab {
 impl Lab {
     /// Picks up a lab that is running, and leaves it running.
     pub fn open(dir: &Path) -> Result<Lab> {
-        Ok(Lab { layout: Layout::load(dir)?, guardian: None, _ports: None, delay_lines: Vec::new() })
+        Layout::load(dir).map(Lab::of)
+    }
+
+    fn of(layout: Layout) -> Lab {
+        Lab { layout, guardian: None, _ports: None, delay_lines: Vec::new() }
     }
 
     pub fn dir(&self) -> &Path {

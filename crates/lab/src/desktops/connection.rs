@@ -53,6 +53,18 @@ pub struct Reply<'a> {
     pub data: &'a [u8],
 }
 
+/// What carries a desktop's requests and their answers. No call blocks.
+pub trait Transport {
+    /// Goes on with the handshake, and says whether it has ended.
+    fn negotiate(&mut self) -> io::Result<bool>;
+
+    /// Queues a request, and returns the room for a write's data.
+    fn request(&mut self, kind: Kind, cookie: u64, offset: u64, length: u32) -> &mut [u8];
+
+    /// The next reply, if all of it has arrived. `data_bytes` gives how much data the request with a cookie expects.
+    fn reply(&mut self, data_bytes: impl Fn(u64) -> Option<usize>) -> io::Result<Option<Reply<'_>>>;
+}
+
 pub struct Connection {
     socket: std::fs::File,
     /// The export to ask for, until the server has greeted.
@@ -108,8 +120,23 @@ impl Connection {
         Ok(true)
     }
 
-    /// Goes on with the handshake, and says whether it has ended.
-    pub fn negotiate(&mut self) -> io::Result<bool> {
+    fn ask_for(&mut self, export: &str) {
+        let length = export.len() as u32;
+        self.outbox.extend(FIXED_NEWSTYLE_NO_ZEROES.to_be_bytes());
+        self.outbox.extend(b"IHAVEOPT");
+        self.outbox.extend([OPTION_GO, length + 6, length].iter().flat_map(|word| word.to_be_bytes()));
+        self.outbox.extend(export.as_bytes());
+        self.outbox.extend(0u16.to_be_bytes());
+    }
+
+    /// Frees the buffers of a connection that has nothing in flight.
+    pub fn rest(&mut self) {
+        (self.inbox, self.unread, self.outbox) = (Vec::new(), 0..0, Vec::new());
+    }
+}
+
+impl Transport for Connection {
+    fn negotiate(&mut self) -> io::Result<bool> {
         if let Some(export) = self.export.take_if(|_| self.unread.len() >= GREETING_BYTES) {
             self.unread.start += GREETING_BYTES;
             self.ask_for(&export);
@@ -129,17 +156,7 @@ impl Connection {
         Ok(false)
     }
 
-    fn ask_for(&mut self, export: &str) {
-        let length = export.len() as u32;
-        self.outbox.extend(FIXED_NEWSTYLE_NO_ZEROES.to_be_bytes());
-        self.outbox.extend(b"IHAVEOPT");
-        self.outbox.extend([OPTION_GO, length + 6, length].iter().flat_map(|word| word.to_be_bytes()));
-        self.outbox.extend(export.as_bytes());
-        self.outbox.extend(0u16.to_be_bytes());
-    }
-
-    /// Queues a request, and returns the room for a write's data.
-    pub fn request(&mut self, kind: Kind, cookie: u64, offset: u64, length: u32) -> &mut [u8] {
+    fn request(&mut self, kind: Kind, cookie: u64, offset: u64, length: u32) -> &mut [u8] {
         let (command, data_bytes): (u32, _) = match kind {
             Kind::Read | Kind::UncachedRead => (0, 0),
             Kind::Write => (1, length as usize),
@@ -155,8 +172,7 @@ impl Connection {
         &mut self.outbox[start..]
     }
 
-    /// The next reply, if all of it has arrived. `data_bytes` gives how much data the request with a cookie expects.
-    pub fn reply(&mut self, data_bytes: impl Fn(u64) -> Option<usize>) -> io::Result<Option<Reply<'_>>> {
+    fn reply(&mut self, data_bytes: impl Fn(u64) -> Option<usize>) -> io::Result<Option<Reply<'_>>> {
         let unread = &self.inbox[self.unread.clone()];
         if unread.len() < REPLY_BYTES {
             return Ok(None);
@@ -169,11 +185,6 @@ impl Connection {
         let Some(data) = unread.get(REPLY_BYTES..end) else { return Ok(None) };
         self.unread.start += end;
         Ok(Some(Reply { cookie, error, data }))
-    }
-
-    /// Frees the buffers of a connection that has nothing in flight.
-    pub fn rest(&mut self) {
-        (self.inbox, self.unread, self.outbox) = (Vec::new(), 0..0, Vec::new());
     }
 }
 

@@ -4,7 +4,7 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
-use super::connection::Connection;
+use super::connection::Transport;
 use super::ledger::{SectorContent, Write};
 use super::ledger_copy::{LedgerCopy, Stage};
 use super::script::{Playhead, Script, Step};
@@ -12,7 +12,7 @@ use super::{Assignment, DesktopOutcome, Kind, Ledger, Outcome, Split};
 use crate::content::{Pattern, pieces};
 
 /// As under QEMU.
-const MAX_IN_FLIGHT: usize = 16;
+pub const MAX_IN_FLIGHT: usize = 16;
 /// Stands for the desktop's number in content that all desktops write.
 const EVERYONE: u64 = u64::MAX;
 
@@ -103,7 +103,7 @@ impl Desktop {
     /// Handles all that has arrived on the connection, which it did at `now`.
     pub fn handle_replies(
         &mut self,
-        connection: &mut Connection,
+        connection: &mut impl Transport,
         now: Duration,
         totals: &mut Outcome,
     ) -> io::Result<()> {
@@ -118,7 +118,7 @@ impl Desktop {
             let data_bytes = |cookie| flight(cookie).map(|f| if f.is_read() { f.step.length as usize } else { 0 });
             let Some(reply) = connection.reply(data_bytes)? else { break };
             if reply.error != 0 {
-                return Err(io::Error::other(format!("a request failed with NBD error {}", reply.error)));
+                return Err(io::Error::other(format!("a request failed with error {}", reply.error)));
             }
             self.complete(reply.cookie, reply.data, now, totals);
         }
@@ -126,7 +126,7 @@ impl Desktop {
     }
 
     /// Queues the requests that are due, and returns when the next is, unless it has to wait for an answer.
-    pub fn issue(&mut self, connection: &mut Connection, now: Duration, totals: &mut Outcome) -> Option<Duration> {
+    pub fn issue(&mut self, connection: &mut impl Transport, now: Duration, totals: &mut Outcome) -> Option<Duration> {
         while self.in_flight.len() < MAX_IN_FLIGHT {
             let (due, step) = self.playhead.as_ref()?.peek(now)?;
             if due > now {
@@ -145,7 +145,7 @@ impl Desktop {
         None
     }
 
-    fn send(&mut self, connection: &mut Connection, step: Step, offset: u64, now: Duration) {
+    fn send(&mut self, connection: &mut impl Transport, step: Step, offset: u64, now: Duration) {
         self.cookies += 1;
         let data = connection.request(step.kind, self.cookies, offset, step.length);
         let write = (step.kind == Kind::Write).then(|| self.compose(step, offset, data));

@@ -15,7 +15,8 @@ mod split;
 use blockpool_workload::{ledger, load, plan, script};
 
 pub use blockpool_workload::trace;
-pub use connection::Endpoint;
+pub use connection::{Endpoint, Reply, Transport};
+pub use desktop::{Desktop, MAX_IN_FLIGHT};
 pub use ledger::Ledger;
 pub use ledger_copy::replay_ledger_copy;
 pub use load::{FREE_BYTES, FREE_START, Load, WORKDAY_BYTES};

@@ -29,6 +29,9 @@ pub struct OneHost {
     /// How many MiB each of the eight disks writes in one run. It reads twice as many from other hosts
     #[arg(long, default_value_t = 128, value_parser = clap::value_parser!(u64).range(4..=256))]
     mib: u64,
+    /// Set `host.clock_may_stop` [default: false in the scenarios, and otherwise what the hosts find]
+    #[arg(long, value_name = "BOOL")]
+    clock_may_stop: Option<bool>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -119,19 +122,23 @@ impl OneHost {
 
     fn scenario(&self, scenario: Scenario, name: &str) -> Result<()> {
         let setup = Setup::new(scenario, Rival::Blockpool, Scale::of(scenario));
-        let report = scenario::run(&Setup { programs: self.programs.clone(), ..setup })?;
+        let report = scenario::run(&Setup { programs: self.programs.clone(), settings: self.settings(), ..setup })?;
         let figure = |path| report.figure(path).with_context(|| format!("the report lacks {path}"));
         println!("| {name} | {:.2} | {:.1} |", figure("wait_s/median")?, figure("hosts/cpu_us_per_request")?);
         Ok(())
     }
 
+    fn settings(&self) -> Vec<String> {
+        Vec::from_iter(self.clock_may_stop.map(|may_stop| format!("host.clock_may_stop={may_stop}")))
+    }
+
     /// Its array has no limits.
     fn lab(&self, dir: &Path) -> Result<Lab> {
         let array = ArraySpec { iops: 1_000_000, latency: Duration::ZERO, ..ArraySpec::default() };
-        let programs = self.programs.clone();
+        let (programs, settings) = (self.programs.clone(), self.settings());
         Lab::up(
             &dir.join("lab"),
-            &LabSpec { hosts: HOSTS, memory_bytes: HOST_MEMORY_BYTES, array, programs, ..LabSpec::default() },
+            &LabSpec { hosts: HOSTS, memory_bytes: HOST_MEMORY_BYTES, array, programs, settings, ..LabSpec::default() },
         )
     }
 }

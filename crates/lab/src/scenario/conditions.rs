@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::Links;
@@ -40,6 +41,16 @@ impl Start {
     }
 }
 
+/// The way of a desktop's requests, if it isn't straight to its host's NBD socket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Through {
+    /// QEMU's block layer, and NBD
+    Qemu,
+    /// The rival: QEMU's block layer, and one file in the page cache with io_uring. Needs --reads-only
+    PageCache,
+}
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, clap::Args)]
 #[command(next_help_heading = "Conditions")]
 #[serde(default)]
@@ -74,6 +85,12 @@ pub struct Conditions {
     /// While desktops run, so many threads spin on each host's cores, as guests' processors would
     #[arg(long, value_name = "COUNT", requires = "host_cores")]
     pub busy_guests: Option<usize>,
+    /// In `warm-boots`, each desktop is a virtio driver, whose requests go this way
+    #[arg(long, value_enum)]
+    pub through: Option<Through>,
+    /// Those desktops leave out their writes and flushes
+    #[arg(long, requires = "through", required_if_eq("through", "page-cache"))]
+    pub reads_only: bool,
 }
 
 impl Conditions {
@@ -85,12 +102,19 @@ impl Conditions {
 
     /// The options that make a run differ from the usual one with its start.
     pub fn further(&self) -> String {
-        let switches = [("--prewarm", self.prewarm), ("--alike", self.alike), ("--compressible", self.compressible)];
+        let switches = [
+            ("--prewarm", self.prewarm),
+            ("--alike", self.alike),
+            ("--compressible", self.compressible),
+            ("--reads-only", self.reads_only),
+        ];
+        let through = self.through.and_then(|it| Some(format!("--through {}", it.to_possible_value()?.get_name())));
         let switches = switches.into_iter().filter(|(_, is_on)| *is_on).map(|(name, _)| name.to_owned());
         let notice = self.notice.map(|notice| format!("--notice {notice:?}"));
         let counts = [("--host-cores", self.host_cores), ("--busy-guests", self.busy_guests)];
         let counts = counts.into_iter().filter_map(|(name, count)| Some(format!("{name} {}", count?)));
-        Vec::from_iter(switches.chain(notice).chain(self.links.options()).chain(counts)).join(" ")
+        Vec::from_iter(through.into_iter().chain(switches).chain(notice).chain(self.links.options()).chain(counts))
+            .join(" ")
     }
 
     pub fn hosts_prewarm(&self) -> bool {

@@ -69,6 +69,8 @@ impl Setup {
         ensure!(self.scenario.is_storm() || !prewarm && notice.is_none(), "--prewarm and --notice are only for storms");
         ensure!(self.scenario.is_storm() || start == Start::Cold && !vary, "--start and --vary are only for storms");
         ensure!(self.against != Rival::Array || start == Start::Cold, "the bare array always starts cold");
+        let has_own_guests = self.scenario == Scenario::WarmBoots && self.against != Rival::Array;
+        ensure!(has_own_guests || self.conditions.through.is_none(), "--through is only for `warm-boots` with hosts");
         ensure!(
             !self.conditions.alike && !prewarm && start != Start::SecondMorning
                 || !self.programs.as_deref().is_some_and(is_early_lab),
@@ -199,13 +201,25 @@ impl Rig<'_> {
         then: Then,
         meddle: impl FnOnce(Instant) -> Result<T> + Send,
     ) -> Result<(Observation, T)> {
+        let play = |start: Instant| {
+            let start = SystemTime::now() + start.saturating_duration_since(Instant::now());
+            generators.play(start, &progress_bar(title, plan.desktops.len()))
+        };
+        self.observe(play, then, meddle)
+    }
+
+    /// Watches the cluster while `play` and `meddle` run. Both are told the start.
+    pub fn observe<T: Send>(
+        &self,
+        play: impl FnOnce(Instant) -> Result<Outcome>,
+        then: Then,
+        meddle: impl FnOnce(Instant) -> Result<T> + Send,
+    ) -> Result<(Observation, T)> {
         let start = Instant::now() + LEAD;
         let watch = Watch::start(self.lab, start)?;
         let (outcome, meddled) = std::thread::scope(|scope| {
             let meddler = scope.spawn(move || meddle(start));
-            let start = SystemTime::now() + start.saturating_duration_since(Instant::now());
-            let play = || generators.play(start, &progress_bar(title, plan.desktops.len()));
-            let outcome = self.lab.with_busy_guests(self.setup.conditions.busy_guests.unwrap_or(0), play);
+            let outcome = self.lab.with_busy_guests(self.setup.conditions.busy_guests.unwrap_or(0), || play(start));
             anyhow::Ok((outcome?, meddler.join().expect("meddling doesn't panic")?))
         })?;
         outcome.check()?;

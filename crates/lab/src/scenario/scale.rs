@@ -184,7 +184,8 @@ impl Overrides {
             faults: self.faults.unwrap_or(standard.faults),
         };
         ensure!(scale.hosts > 1, "--hosts must be at least 2");
-        ensure!(scale.desktops > 1, "--desktops must be at least 2");
+        let fewest = if scenario == Scenario::WarmBoots { 1 } else { 2 };
+        ensure!(scale.desktops >= fewest, "--desktops must be at least {fewest}");
         ensure!(scale.sample > 0, "--sample must be at least 1");
         ensure!((1..scale.hosts).contains(&scale.faults), "--faults must be at least 1, and less than --hosts");
         Ok(scale)

@@ -11,7 +11,7 @@ use super::figures::{self, MIB};
 use super::report::Findings;
 use super::rig::{Rig, Then};
 use super::watch::Measure;
-use super::{Observation, Scale, Scenario, Setup, Start, start};
+use super::{Observation, Scale, Scenario, Setup, Start, qemu, start};
 use crate::content::{BLOCK_BYTES, IMAGES};
 use crate::desktops::trace::{OP_BYTES, touched};
 use crate::desktops::{Assignment, Group, Kind, Load};
@@ -82,6 +82,9 @@ pub(super) fn warm_boots(rig: &Rig) -> Result<Findings> {
     let mut warming = clones_on_one_host(rig, WARMING + rig.scale().desktops as usize)?;
     let measured = warming.split_off(WARMING);
     rig.play("warming the cache", warming, Then::CarryOn)?;
+    if let Some(through) = rig.setup.conditions.through {
+        return qemu::many_boots::run(rig, &measured, through);
+    }
     Ok(figures::common(&rig.play("all at once", measured, rig.setup.after_load)?, rig.scale()))
 }
 

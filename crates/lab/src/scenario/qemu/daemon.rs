@@ -5,6 +5,7 @@ use std::process::{Child, Command};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 
 /// What QEMU reads from.
 #[derive(Clone, Copy)]
@@ -41,7 +42,9 @@ impl Daemon {
                     socket.display()
                 )
             }
-            Storage::File { path, aio } => format!("file.driver=file,file.filename={},file.aio={aio}", path.display()),
+            Storage::File { path, aio } => {
+                format!("file.driver=file,file.filename={},file.aio={aio},file.locking=off", path.display())
+            }
         };
         let iothread = match thread {
             Thread::Main => None,
@@ -65,6 +68,12 @@ impl Daemon {
             std::thread::sleep(Duration::from_millis(10));
         }
         Ok(daemon)
+    }
+
+    /// As when its VM shuts down, with a goodbye to the disk's server.
+    pub fn stop(mut self) -> Result<()> {
+        kill_process(Pid::from_child(&self.process), Signal::TERM)?;
+        Ok(self.process.wait().map(drop)?)
     }
 
     pub fn pid(&self) -> u32 {

@@ -1,5 +1,7 @@
-//! A guest's virtio driver, in user space: it replays reads as a desktop does, and checks every byte.
+//! A desktop on a virtio driver in user space, which talks vhost-user-blk.
 
+use std::collections::VecDeque;
+use std::io;
 use std::mem::MaybeUninit;
 use std::path::Path;
 use std::rc::Rc;
@@ -9,77 +11,66 @@ use anyhow::{Context, Result, ensure};
 use blkio::{Blkio, Blkioq, Completion, Errno, ReqFlags};
 
 use crate::content::{Image, REGION_BYTES};
-use crate::desktops::{Latencies, Ledger, Playhead, Script, Step};
+use crate::desktops::{Assignment, Desktop, Kind, Ledger, MAX_IN_FLIGHT, Outcome, Reply, Script, Transport, trace};
 
-const MAX_IN_FLIGHT: usize = 16;
 /// No step is longer than a region.
 const BUFFER_BYTES: usize = REGION_BYTES as usize;
 const ANSWER_LIMIT: Duration = Duration::from_secs(60);
 
-#[derive(Default)]
-pub struct Boot {
-    /// The time with a request outstanding.
-    pub wait: Duration,
-    pub latencies: Latencies,
+/// One that has a new clone of the image.
+pub fn desktop(assignment: &Assignment, image: Image, requests: &[trace::Request]) -> Desktop {
+    Desktop::new(assignment, Rc::new(Script::replay(requests)), Ledger::new(image), None)
 }
 
-pub fn boot(socket: &Path, image: Image, script: Rc<Script>) -> Result<Boot> {
-    let (mut device, ledger, start) = (Device::open(socket)?, Ledger::new(image), Instant::now());
-    let mut playhead = Playhead::start(script, Duration::ZERO);
-    let mut in_flight: [Option<(Step, Duration)>; MAX_IN_FLIGHT] = [None; MAX_IN_FLIGHT];
-    let (mut boot, mut waiting_since) = (Boot::default(), None);
+/// Powers the desktop on at `start`, and returns when it is ready.
+pub fn boot(device: &mut Device, desktop: &mut Desktop, start: Instant) -> Result<Outcome> {
+    let mut outcome = Outcome::default();
+    std::thread::sleep(start.saturating_duration_since(Instant::now()));
     loop {
+        desktop.handle_replies(device, start.elapsed(), &mut outcome)?;
         let now = start.elapsed();
-        let next = playhead.peek(now).zip(in_flight.iter().position(Option::is_none));
-        let timeout = match next {
-            Some(((due, step), buffer)) if due <= now => {
-                playhead.advance();
-                device.read(buffer, image.place(step.offset), step.length as usize);
-                in_flight[buffer] = Some((step, now));
-                waiting_since.get_or_insert(now);
-                continue;
-            }
-            Some(((due, _), _)) if waiting_since.is_none() => {
-                std::thread::sleep(due - now);
-                continue;
-            }
-            Some(((due, _), _)) => due - now,
-            None if waiting_since.is_some() => ANSWER_LIMIT,
-            None => return Ok(boot),
-        };
-        let answered = device.wait(timeout)?;
-        ensure!(next.is_some() || !answered.is_empty(), "QEMU gave no answer in {ANSWER_LIMIT:?}");
-        let now = start.elapsed();
-        for buffer in answered {
-            let (step, sent) = in_flight[buffer].take().context("QEMU answered a request twice")?;
-            boot.latencies.record(now - sent);
-            playhead.finish(&step, now);
-            let wrong = ledger.first_wrong(image.place(step.offset), device.bytes(buffer, step.length as usize), &[]);
-            ensure!(wrong.is_none(), "the guest read wrong bytes at offset {}", wrong.unwrap_or_default());
+        let next = desktop.issue(device, now, &mut outcome);
+        if desktop.is_ready(now) {
+            outcome.desktops.push(desktop.outcome.clone());
+            return Ok(outcome);
         }
-        if in_flight.iter().all(Option::is_none) {
-            boot.wait += waiting_since.take().map_or(Duration::ZERO, |since| now - since);
-        }
+        device.wait(next.map_or(ANSWER_LIMIT, |due| due.saturating_sub(start.elapsed())))?;
+        ensure!(next.is_some() || !device.answers.is_empty(), "the disk gave no answer in {ANSWER_LIMIT:?}");
     }
 }
 
-/// One queue, and numbered buffers in memory that is shared with QEMU.
-struct Device {
+#[derive(Clone, Copy)]
+struct Request {
+    kind: Kind,
+    cookie: u64,
+    offset: u64,
+    length: usize,
+}
+
+/// One queue, and numbered buffers in memory that is shared with the server.
+pub struct Device {
     queue: Blkioq,
     buffers: usize,
+    /// By buffer.
+    requests: [Option<Request>; MAX_IN_FLIGHT],
+    /// A server that polls would see a request as soon as it is in the queue, and so before a write's data.
+    unsent: VecDeque<usize>,
+    /// Buffers, each with its request's error.
+    answers: VecDeque<(usize, u32)>,
     /// Owns the memory, so it is dropped last.
     _driver: Blkio,
 }
 
 impl Device {
-    fn open(socket: &Path) -> Result<Device> {
+    pub fn open(socket: &Path) -> Result<Device> {
         let mut driver = Blkio::new("virtio-blk-vhost-user")?;
         driver.set_str("path", &socket.to_string_lossy())?;
         driver.connect()?;
         let queue = driver.start()?.queues.pop().context("the device has no queue")?;
         let memory = driver.alloc_mem_region(MAX_IN_FLIGHT * BUFFER_BYTES)?;
         driver.map_mem_region(&memory)?;
-        Ok(Device { queue, buffers: memory.addr, _driver: driver })
+        let (requests, unsent, answers) = Default::default();
+        Ok(Device { queue, buffers: memory.addr, requests, unsent, answers, _driver: driver })
     }
 
     fn address(&self, buffer: usize, length: usize) -> *mut u8 {
@@ -87,31 +78,56 @@ impl Device {
         (self.buffers + buffer * BUFFER_BYTES) as *mut u8
     }
 
-    fn read(&mut self, buffer: usize, offset: u64, length: usize) {
-        let address = self.address(buffer, length);
-        self.queue.read(offset, address, length, buffer, ReqFlags::empty());
+    /// For a buffer whose request is unsent or answered.
+    fn bytes(&mut self, buffer: usize, length: usize) -> &mut [u8] {
+        // SAFETY: the range lies within the mapped memory, which lives as long as `self`. The server uses a buffer only
+        // during its request, and none can be sent while this borrow lasts.
+        unsafe { std::slice::from_raw_parts_mut(self.address(buffer, length), length) }
     }
 
-    /// Sends what is queued, and gives the buffers whose reads have been answered.
-    fn wait(&mut self, mut timeout: Duration) -> Result<Vec<usize>> {
+    /// Sends what is queued, and waits for an answer or for the time to pass.
+    fn wait(&mut self, mut timeout: Duration) -> Result<()> {
+        while let Some(buffer) = self.unsent.pop_front() {
+            let Request { kind, offset, length, .. } = self.requests[buffer].expect("it is unsent");
+            let (address, flags) = (self.address(buffer, length), ReqFlags::empty());
+            match kind {
+                Kind::Read | Kind::UncachedRead => self.queue.read(offset, address, length, buffer, flags),
+                Kind::Write => self.queue.write(offset, address, length, buffer, flags),
+                Kind::Flush => self.queue.flush(buffer, flags),
+            }
+        }
+        if self.requests.iter().all(Option::is_none) {
+            std::thread::sleep(timeout);
+            return Ok(());
+        }
         let mut completions = [const { MaybeUninit::<Completion>::uninit() }; MAX_IN_FLIGHT];
         let count = match self.queue.do_io(&mut completions, 1, Some(&mut timeout), None) {
             Err(error) if error.errno() == Errno::TIME => 0,
             result => result?,
         };
-        let buffer = |completion: &MaybeUninit<Completion>| {
-            // SAFETY: `do_io` has filled in the first `count`.
-            let completion = unsafe { completion.assume_init_ref() };
-            ensure!(completion.ret == 0, "a read failed with error {}", -completion.ret);
-            Ok(completion.user_data)
-        };
-        completions[..count].iter().map(buffer).collect()
+        // SAFETY: `do_io` has filled in the first `count`.
+        let completions = completions[..count].iter().map(|completion| unsafe { completion.assume_init_ref() });
+        self.answers.extend(completions.map(|completion| (completion.user_data, completion.ret.unsigned_abs())));
+        Ok(())
+    }
+}
+
+impl Transport for Device {
+    fn negotiate(&mut self) -> io::Result<bool> {
+        Ok(true)
     }
 
-    /// For a buffer whose read has been answered.
-    fn bytes(&self, buffer: usize, length: usize) -> &[u8] {
-        // SAFETY: the range lies within the mapped memory, which lives as long as `self`. QEMU writes to a buffer only
-        // during a read, and a new one can't begin while this borrow lasts.
-        unsafe { std::slice::from_raw_parts(self.address(buffer, length), length) }
+    fn request(&mut self, kind: Kind, cookie: u64, offset: u64, length: u32) -> &mut [u8] {
+        let buffer = self.requests.iter().position(Option::is_none).expect("a desktop has no more in flight");
+        self.requests[buffer] = Some(Request { kind, cookie, offset, length: length as usize });
+        self.unsent.push_back(buffer);
+        self.bytes(buffer, if kind == Kind::Write { length as usize } else { 0 })
+    }
+
+    fn reply(&mut self, data_bytes: impl Fn(u64) -> Option<usize>) -> io::Result<Option<Reply<'_>>> {
+        let Some((buffer, error)) = self.answers.pop_front() else { return Ok(None) };
+        let Request { cookie, .. } =
+            self.requests[buffer].take().ok_or_else(|| io::Error::other("a second answer came"))?;
+        Ok(Some(Reply { cookie, error, data: self.bytes(buffer, data_bytes(cookie).unwrap_or(0)) }))
     }
 }

@@ -3,14 +3,12 @@
 //! One desktop's reads are replayed from a warm cache, by a virtio driver in this process (`guest`), through
 //! `qemu-storage-daemon` (`daemon`), once for each way of setting QEMU up.
 
+mod cached_file;
 mod daemon;
 mod guest;
+pub(super) mod many_boots;
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
-use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
@@ -19,10 +17,10 @@ use super::progress::spinner;
 use super::rig::{Rig, Then};
 use super::{Findings, Rival, figures};
 use crate::cluster::{Arrival, Manager, export_name};
-use crate::content::{BLOCK_BYTES, IMAGE_BYTES, Image};
-use crate::desktops::trace::{Request, touched};
-use crate::desktops::{Assignment, Group, Kind, Load, Script, disk_name};
+use crate::content::Image;
+use crate::desktops::{Assignment, Group, Kind, Load, disk_name};
 use crate::single_requests::cpu_time;
+use cached_file::CachedFile;
 use daemon::{Daemon, Storage, Thread};
 
 pub(super) fn run(rig: &Rig) -> Result<Findings> {
@@ -30,7 +28,6 @@ pub(super) fn run(rig: &Rig) -> Result<Findings> {
     let (scale, image) = (rig.scale(), Image::new(rig.setup.seed, 0));
     let mut reads = scale.trace.sample(scale.sample);
     reads.retain(|request| request.kind == Kind::Read);
-    let script = Rc::new(Script::replay(&reads));
 
     // The second clone is never written, so it holds the image.
     let clone = |desktop, load: Load| Assignment {
@@ -49,11 +46,17 @@ pub(super) fn run(rig: &Rig) -> Result<Findings> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let token = runtime.block_on(Manager::by_commands(rig.lab)?.attach(&disk_name(1), 0, Arrival::Start))?;
     let disk = export_name(&disk_name(1), token);
-    write_blocks_read(&file, image, &reads)?;
+    let _cached = CachedFile::create(&file, image, &reads)?;
+    let boot_on = |daemon: &Daemon| {
+        let (mut device, mut desktop) =
+            (guest::Device::open(daemon.socket())?, guest::desktop(&clone(1, scale.boot()), image, &reads));
+        let outcome = guest::boot(&mut device, &mut desktop, Instant::now())?;
+        outcome.check().map(|()| outcome)
+    };
 
     let nbd = Storage::Nbd { socket: &socket, disk: &disk };
     // A block that came from the other host may not be kept until it is read again, which the first way would pay for.
-    guest::boot(Daemon::start(folder.path(), nbd, Thread::Main)?.socket(), image, script.clone())?;
+    boot_on(&Daemon::start(folder.path(), nbd, Thread::Main)?)?;
     let ways = [
         ("nbd", nbd, Thread::Main),
         ("nbd_iothread", nbd, Thread::Sleeping),
@@ -71,27 +74,13 @@ pub(super) fn run(rig: &Rig) -> Result<Findings> {
             servers.extend(rig.lab.hosts().iter().map(|host| host.pid));
         }
         let cpu_before = cpu_time(&servers)?;
-        let boot = guest::boot(daemon.socket(), image, script.clone()).context(name)?;
+        let boot = boot_on(&daemon).context(name)?;
         let figures = json!({
-            "wait_s": boot.wait.as_secs_f64(),
+            "wait_s": boot.desktops[0].wait.as_secs_f64(),
             "cpu_us_per_request": (cpu_time(&servers)? - cpu_before).as_secs_f64() * 1e6 / reads.len() as f64,
-            "read_us": figures::latency_us(&boot.latencies),
+            "read_us": figures::latency_us(&boot.latencies(Group::Ordinary, Kind::Read)),
         });
         findings = findings.with(name, figures);
     }
     Ok(findings)
-}
-
-/// A sparse copy of the image, with what the boot reads. Writing it also puts it in the page cache.
-fn write_blocks_read(path: &Path, image: Image, reads: &[Request]) -> Result<()> {
-    let file = File::create(path)?;
-    file.set_len(IMAGE_BYTES)?;
-    let mut bytes = [0; BLOCK_BYTES];
-    for block in touched(reads, Kind::Read, BLOCK_BYTES as u64) {
-        let offset = image.place(block * BLOCK_BYTES as u64);
-        image.fill(offset, &mut bytes);
-        file.write_all_at(&bytes, offset)?;
-    }
-    // Or the kernel would write it back while something is being measured.
-    Ok(file.sync_all()?)
 }
