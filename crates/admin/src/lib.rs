@@ -2,6 +2,7 @@
 
 mod attachments;
 mod bars;
+mod desktops;
 mod disks;
 mod folders;
 mod hosts;
@@ -18,6 +19,8 @@ pub use attachments::attach::{AttachMode, AttachOptions, Attached, Handover, Pla
 pub use attachments::starts::Event;
 pub use attachments::vms::Parting;
 pub use bars::Bars;
+pub use desktops::list::SetRow;
+pub use desktops::set::Run;
 pub use disks::adopt::Companions;
 pub use disks::create::CloneSource;
 pub use disks::discard::Force;

@@ -63,6 +63,21 @@ impl Operator {
         layout: Layout,
         source: CloneSource,
     ) -> Result<()> {
+        self.clone_with_switches(clones, layout, source, Switches::default()).await
+    }
+
+    pub async fn clone_with_auto_reset(&self, clones: &[(impl AsRef<str>, impl AsRef<str>)]) -> Result<()> {
+        let switches = Switches { auto_reset: true, ..Switches::default() };
+        self.clone_with_switches(clones, Layout::Layered, CloneSource::Checked, switches).await
+    }
+
+    async fn clone_with_switches(
+        &self,
+        clones: &[(impl AsRef<str>, impl AsRef<str>)],
+        layout: Layout,
+        source: CloneSource,
+        switches: Switches,
+    ) -> Result<()> {
         let clones: Vec<(&str, &str)> = clones.iter().map(|(name, image)| (name.as_ref(), image.as_ref())).collect();
         let mut names = BTreeSet::new();
         for (name, _) in &clones {
@@ -80,13 +95,14 @@ impl Operator {
             self.prepare_for_clones(image).await;
         }
         let bar = self.disk_bar("cloning", clones.len());
+        let option = if switches.auto_reset { " --auto-reset" } else { layout.option(Layout::Layered) };
         let make = async |(name, image): (&str, &str)| {
-            let claim = Claim::to_make(format!("disk clone NAME --from {image}{}", layout.option(Layout::Layered)));
+            let claim = Claim::to_make(format!("disk clone NAME --from {image}{option}"));
             if volumes.binary_search_by(|volume| volume.as_str().cmp(name)).is_ok() {
                 self.claims().make_way_for_volume(name, &claim).await?;
             }
             let claimed = self.claims().take_for_clone(name, &claim, &images[image]).await?;
-            self.make_clone(&claimed, &images[image], layout, source).await.inspect(|()| bar.inc(1))
+            self.make_clone(&claimed, &images[image], layout, source, switches).await.inspect(|()| bar.inc(1))
         };
         let at_once = if layout == Layout::Plain { PLAIN_CLONES_AT_ONCE } else { LAYERED_CLONES_AT_ONCE };
         let makes: Vec<_> = clones.iter().copied().map(make).collect();
@@ -106,7 +122,14 @@ impl Operator {
         Ok(image)
     }
 
-    async fn make_clone(&self, claimed: &Claimed, image: &Image, layout: Layout, source: CloneSource) -> Result<()> {
+    async fn make_clone(
+        &self,
+        claimed: &Claimed,
+        image: &Image,
+        layout: Layout,
+        source: CloneSource,
+        switches: Switches,
+    ) -> Result<()> {
         let (claims, size_bytes) = (self.claims(), image.volume.size_bytes.next_multiple_of(SECTOR_BYTES));
         self.ensure_no_reader_awaits(claimed, Heir::New).await?;
         let copy = async {
@@ -117,13 +140,17 @@ impl Operator {
             Ok(volume)
         };
         let home = if layout == Layout::Plain { Some(new_home(claims.or_undo(claimed, copy).await?)) } else { None };
-        self.make_disk(claimed, Description { origin: Some(image.clone()), home, ..Description::blank(size_bytes) })
-            .await
+        let description = Description { origin: Some(image.clone()), home, ..Description::blank(size_bytes) };
+        self.make_disk_with(claimed, description, switches).await
     }
 
     /// Makes the folder of a disk with no written blocks, and publishes it.
     pub(crate) async fn make_disk(&self, claimed: &Claimed, description: Description) -> Result<()> {
-        let make = make_folder(&self.array, claimed.disk_id(), description.clone(), Switches::default());
+        self.make_disk_with(claimed, description, Switches::default()).await
+    }
+
+    async fn make_disk_with(&self, claimed: &Claimed, description: Description, switches: Switches) -> Result<()> {
+        let make = make_folder(&self.array, claimed.disk_id(), description.clone(), switches);
         let head = self.claims().or_undo(claimed, make).await?;
         self.publish_disk(claimed, &description, head).await
     }

@@ -35,9 +35,12 @@ impl Operator {
         let mut found = Vec::new();
         first_failure(searched.into_iter().map(|name| name.map(|name| found.extend(name))).collect())?;
         let ids = found.iter().map(|it| DiskId(it.named.identity().0)).collect();
-        let guard = Guard::for_deleting(self, force, &ids).await?;
+        self.delete_found(found, &Guard::for_deleting(self, force, &ids).await?).await
+    }
+
+    pub(crate) async fn delete_found(&self, found: Vec<Name>, guard: &Guard<'_>) -> Result<()> {
         let bar = self.disk_bar("deleting", found.len());
-        let deletes = Vec::from_iter(found.into_iter().map(|name| self.delete_name(name, &guard)));
+        let deletes = Vec::from_iter(found.into_iter().map(|name| self.delete_name(name, guard)));
         let deletes = stream::iter(deletes).buffer_unordered(DISKS_AT_ONCE).inspect(|_| bar.inc(1));
         let mut results: Vec<_> = deletes.collect().await;
         results.push(self.delete_stray_drafts().await);

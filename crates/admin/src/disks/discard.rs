@@ -148,12 +148,14 @@ pub(crate) struct Guard<'a> {
     readers: Vec<HostsReader>,
     /// Those that only etcd may know of, by their hosts' names.
     noted_readers: BTreeMap<DiskId, String>,
+    /// The command names a set of desktops, and none of its disks.
+    names_only_set: bool,
 }
 
 impl<'a> Guard<'a> {
     pub async fn new(operator: &'a Operator, force: Force) -> Result<Guard<'a>> {
         let saves = if force == Force::No { operator.etcd.versions_at_all_saves().await? } else { Vec::new() };
-        Ok(Guard { operator, force, saves, readers: Vec::new(), noted_readers: BTreeMap::new() })
+        Ok(Guard { operator, force, saves, readers: Vec::new(), noted_readers: BTreeMap::new(), names_only_set: false })
     }
 
     pub async fn for_deleting(operator: &'a Operator, force: Force, disks: &BTreeSet<DiskId>) -> Result<Guard<'a>> {
@@ -166,10 +168,16 @@ impl<'a> Guard<'a> {
         Ok(Guard { noted_readers: operator.noted_readers(&unread).await?, readers, ..guard })
     }
 
+    pub fn of_desktops(self) -> Guard<'a> {
+        Guard { names_only_set: true, ..self }
+    }
+
     async fn ensure_is_needless(&self, disk: &DiskRecord, heads: &Heads) -> Result<()> {
         let (operator, name) = (self.operator, &disk.name);
         let Some(newest) = heads.newest() else { return Ok(()) };
         if self.force == Force::No {
+            let is_persistent = self.names_only_set && !newest.switches.auto_reset;
+            ensure!(!is_persistent, "desktop {name} is persistent; to delete it with all its data, add --force");
             self.ensure_no_save_reads_any_of(name).await?;
             if let Some(reader) = self.readers.iter().find(|it| it.reader.disk == disk.id) {
                 bail!("disk {name} is being read by {reader}; end that reader, or add --force");

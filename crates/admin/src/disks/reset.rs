@@ -17,6 +17,8 @@ pub enum Selection {
     Named(Vec<String>),
     /// The layered disks that rest on this image, or will once their VMs have shut down.
     ClonesOf(String),
+    /// Those of a set's disks that have auto-reset, and are not yet on the image.
+    Desktops(Vec<DiskRecord>),
 }
 
 /// What is to become of one disk.
@@ -40,17 +42,24 @@ impl Operator {
     ///
     /// A disk is never taken from a running or saved VM. If it has auto-reset, it gets the image once that VM has shut down.
     pub async fn reset_disks(&self, selection: &Selection, to: Option<&str>, force: Force) -> Result<()> {
-        let (disks, parent) = self.selected(selection).await?;
+        let (mut disks, parent) = self.selected(selection).await?;
         let image = if let Some(name) = to { Some(self.image_to_clone(name).await?) } else { None };
         if let Some(image) = &image {
             self.prepare_for_clones(image).await;
         }
+        let has_arrived = |disk: &DiskRecord| {
+            disk.next_origin.is_none() && disk.origin.as_ref().map(|it| it.id) == image.as_ref().map(|it| it.id)
+        };
+        let is_of_set = matches!(selection, Selection::Desktops(_));
+        disks.retain(|disk| !(is_of_set && has_arrived(disk)));
         let guard = &Guard::new(self, force).await?;
         let reset = async |disk: &DiskRecord| {
             let first = &FirstLook::default();
             let ask = async |head: &Head| match selection {
                 Selection::Named(_) => may_discard(Loss::Content { guard, disk, head, first }).await,
-                Selection::ClonesOf(_) => may_discard(Loss::ContentOfClone { guard, disk, head, first, to }).await,
+                Selection::ClonesOf(_) | Selection::Desktops(_) => {
+                    may_discard(Loss::ContentOfClone { guard, disk, head, first, to }).await
+                }
             };
             // Even if it is forced, since only the next boot shows an overlay that nobody could note.
             let can_wait = |head: &Head| head.switches.auto_reset && image.is_some();
@@ -62,8 +71,11 @@ impl Operator {
             };
             // The record that selected the disk may have been behind its folder.
             let judge_if_selected = async |head: &Head, record: &DiskRecord| {
-                let is_selected = parent
-                    .is_none_or(|parent| record.origin.iter().chain(&record.next_origin).any(|it| it.id == parent));
+                let is_selected = match selection {
+                    Selection::Desktops(_) => has_auto_reset(head, record) && !has_arrived(record),
+                    _ => parent
+                        .is_none_or(|parent| record.origin.iter().chain(&record.next_origin).any(|it| it.id == parent)),
+                };
                 if is_selected { judge(head).await } else { Ok(Verdict::Never) }
             };
             let outcome = match self.reset(disk, image.as_ref(), judge_if_selected).await {
@@ -78,7 +90,7 @@ impl Operator {
         bar.finish_and_clear();
         let [now, later] =
             [Reset::Now, Reset::Later].map(|kind| results.iter().flatten().filter(|it| **it == kind).count());
-        if later > 0 {
+        if later > 0 && !is_of_set {
             notice(&format!("disks that are reset: {now}; that will be once their VMs have shut down: {later}"));
         } else if let Selection::ClonesOf(_) = selection {
             notice(&format!("disks that are reset: {now}"));
@@ -143,6 +155,7 @@ impl Operator {
         let image = match selection {
             Selection::Named(names) if names.is_empty() => bail!("name the disks to reset"),
             Selection::Named(names) => return Ok((self.disks_named(names).await?, None)),
+            Selection::Desktops(disks) => return Ok((disks.clone(), None)),
             Selection::ClonesOf(image) => self.image(image).await?,
         };
         let mut disks = self.etcd.disks().await?;

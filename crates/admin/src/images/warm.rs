@@ -6,6 +6,7 @@ use crate::images::borrow::{Search, sample};
 use anyhow::{Result, ensure};
 use blockpool_block::{BLOCK_BYTES, Cell, Fingerprint, Image};
 use blockpool_pool::boot_trace::Step;
+use bytesize::ByteSize;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::time::{Duration, Instant};
@@ -19,6 +20,9 @@ const POLL: Duration = Duration::from_millis(200);
 /// Loading has ended when the pool has gained none of the sample for this long.
 const STALLED_AFTER: Duration = Duration::from_secs(15);
 
+/// Less than any kernel.
+pub(crate) const LEAST_BOOT_BYTES: u64 = 1 << 20;
+
 /// An image's boot, by its trace.
 #[derive(Clone, Copy, Debug)]
 pub struct BootInPool {
@@ -27,7 +31,18 @@ pub struct BootInPool {
     pub percent: u32,
 }
 
+impl BootInPool {
+    pub fn describe(self, image: &str) -> String {
+        format!("a boot of {image} reads {}, of which {}% is in the pool", ByteSize(self.bytes), self.percent)
+    }
+}
+
 impl Operator {
+    /// Whether its trace has more than what a firmware reads of a disk that it can't boot.
+    pub(crate) async fn has_boot(&self, image: &Image) -> Result<bool> {
+        Ok(bytes_of(&self.trace_of(image).await?) >= LEAST_BOOT_BYTES)
+    }
+
     /// Returns once the pool has the whole boot, or takes no more of it.
     pub async fn warm_image(&self, name: &str) -> Result<BootInPool> {
         let image = self.image(name).await?;

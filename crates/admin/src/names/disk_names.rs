@@ -10,7 +10,7 @@
 use crate::attachments::in_use::ANSWER_TO_DISCARD_WITHIN;
 use crate::names::image_names::UsedName;
 use crate::{NameReuse, Operator};
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use blockpool_array::former_names;
 use blockpool_cluster::etcd::{Claim, Claimed, FormerDisk, HostEntry, Named, Stage};
 use blockpool_cluster::links::TokenUser;
@@ -83,6 +83,17 @@ impl Operator {
                 return Ok(());
             }
             let Some(former) = self.former_disk(name).await? else { return Ok(()) };
+            if reuse == NameReuse::IfUnread {
+                let why = match self.readers_of_former(name).await? {
+                    Readers::None => return Ok(()),
+                    Readers::Unknown => "not every host can tell that it has no reader left".into(),
+                    Readers::On(reader) => format!("{reader} still reads it"),
+                };
+                bail!(UsedName(format!(
+                    "an earlier disk was named {name}, and {why}, which would reconnect to this one; make sure that \
+                     there is none, and add --reuse-name"
+                )));
+            }
             let may_be_heir = matches!(heir, Heir::Adopted) && former.was_released;
             ensure!(
                 may_be_heir && former_names::has_its_heir(&self.array, name).await?,

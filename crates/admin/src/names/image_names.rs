@@ -21,6 +21,8 @@ const UNKNOWN: Fingerprint = Fingerprint([u8::MAX; size_of::<Fingerprint>()]);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum NameReuse {
     Refuse,
+    /// A disk's name is given again if every host answers that no reader of it is left. An image's is refused.
+    IfUnread,
     /// The operator's word that no overlay uses the plain name, and that no reader of an earlier disk is left.
     Allow,
 }
@@ -46,7 +48,7 @@ async fn remember(array: &Array, name: &str, bytes: Vec<u8>) -> Result<()> {
 /// Call this under the name's claim, before the disk is published. A disk's own name is remembered in etcd.
 pub(crate) async fn give_to_disk(array: &Array, name: &str, reuse: NameReuse) -> Result<()> {
     match reuse {
-        NameReuse::Refuse => ensure!(recall(array, name).await?.is_none(), refusal(name)),
+        NameReuse::Refuse | NameReuse::IfUnread => ensure!(recall(array, name).await?.is_none(), refusal(name)),
         NameReuse::Allow if array.has(&memory_of(name).name).await? => {
             remember(array, name, vec![0; BLOCK_BYTES]).await?
         }

@@ -136,6 +136,11 @@ pub enum ClusterCommand {
     /// Manage disks: writable volumes
     #[command(subcommand)]
     Disk(DiskCommands),
+    /// Manage sets of desktops: many clones of one image
+    ///
+    /// Each command first says what happens to how many. If one is interrupted, run it again. See docs/desktops.md.
+    #[command(subcommand)]
+    Desktops(super::desktops::DesktopsCommand),
     /// Show the busiest hosts and disks, live
     ///
     /// Rates and mean latencies are those of the last two seconds. HITS is the share of reads that the array was spared.
@@ -512,6 +517,11 @@ pub enum DiskCommand {
         from: String,
         #[command(flatten)]
         layout: LayoutChoice,
+        /// Give them auto-reset from the start
+        // Saves a `disk auto-reset`. Off, since it discards what their guests write. Use it for desktops that keep
+        // nothing (journal/sets-of-desktops.md).
+        #[arg(long, conflicts_with = "plain")]
+        auto_reset: bool,
         #[command(flatten)]
         reuse: ReuseName,
     },

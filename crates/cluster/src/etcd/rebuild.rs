@@ -57,7 +57,8 @@ impl Vacancy {
     pub async fn claim(self, succession: Succession) -> Result<Rebuild, EtcdError> {
         let claim = Claim { token: rand::random(), succession };
         let when = vec![unchanged(keys::CLUSTER, 0), unchanged(keys::RECOVERY, self.claim_revision)];
-        let mut then = Vec::from([keys::NAMES, keys::CLONES, keys::WITNESSES, keys::HOSTS, keys::DESKTOP_SETS].map(delete_all));
+        let mut then =
+            Vec::from([keys::NAMES, keys::CLONES, keys::WITNESSES, keys::HOSTS, keys::DESKTOP_SETS].map(delete_all));
         then.push(put(keys::RECOVERY, encode(&claim)));
         self.etcd.txn(when, then, vec![]).await?;
         let rebuild = Rebuild { etcd: self.etcd, claim };

@@ -11,6 +11,7 @@ mod make_room;
 pub(crate) use inventory::disk_folders;
 pub use make_room::delete_to_make_room;
 
+use crate::desktops::copies;
 use crate::{Acceptance, Operator, notice, some_of};
 use anyhow::{Context, Result, bail};
 use blockpool_array::manifests::Manifest;
@@ -94,6 +95,8 @@ async fn rebuild(config: &Config, etcd: &Etcd, vacancy: Vacancy, consent: Consen
     roll.sign_leavers_out(&notices).await;
     rebuild.add(&inventory.images, &disks.records(&inventory.images)).await?;
     rebuild.add_heads(&disks.heads()).await?;
+    let (sets, unread_sets) = copies::read_all(&array).await?;
+    rebuild.add_desktop_sets(&sets).await?;
     let replicas = notices.replicas().await?;
     rebuild.add_replicas(replicas).await?;
     rebuild
@@ -105,7 +108,7 @@ async fn rebuild(config: &Config, etcd: &Etcd, vacancy: Vacancy, consent: Consen
 
     notice(&format!("Recovered images: {}, disks: {}.", inventory.images.len(), disks.count()));
     let of_disks = disks.nameless_images(&inventory.images).chain(disks.problems());
-    for problem in inventory.problems.into_iter().chain(of_disks).chain(roll.problem()) {
+    for problem in inventory.problems.into_iter().chain(of_disks).chain(unread_sets).chain(roll.problem()) {
         notice(&format!("Warning: {problem}."));
     }
     notice(&roll.summary(consent.abandon_hosts));

@@ -1,0 +1,181 @@
+//! `desktops create`, `resize` and `delete`.
+//!
+//! The count is raised before a disk is made, and lowered after the disks are gone. So an interrupted command leaves no
+//! disk outside its set.
+
+use crate::desktops::set::{Catalog, Run, Slot, check_count, check_set_name, disk_name, no_such_set};
+use crate::disks::discard::Guard;
+use crate::{CloneSource, Force, Layout, Operator, first_failure, notice, some_of};
+use anyhow::{Context, Result, bail, ensure};
+use blockpool_block::{DiskId, Image};
+use blockpool_cluster::etcd::{Claim, DesktopSet, Desktops, Named, Stage};
+use futures::future::join_all;
+use std::collections::BTreeSet;
+
+impl Operator {
+    pub async fn create_desktops(
+        &self,
+        name: &str,
+        image: &str,
+        count: u32,
+        is_persistent: bool,
+        run: Run,
+    ) -> Result<()> {
+        check_set_name(name)?;
+        check_count(count)?;
+        let ((old, catalog), image) = (self.set_and_catalog(name).await?, self.image_to_clone(image).await?);
+        let wanted = Desktops { count, is_persistent, image: image.id, previous: None };
+        let before = old.as_ref().and_then(|set| set.desktops);
+        ensure!(
+            before.is_none_or(|before| before == wanted),
+            "there is a set named {name} already, and it is left as it is; choose another name, or change it with \
+             `blockpool desktops resize` or `blockpool desktops push`"
+        );
+        let missing = missing(name, before.map_or(0, |it| it.count), count, &catalog)?;
+        let kind = if is_persistent { "keep what they write" } else { "reset at each shutdown" };
+        notice(&format!("{name} gets {} on {}, which {kind}", describe(&missing), image.volume));
+        self.load_boot(&image, run).await;
+        if run == Run::Dry {
+            return Ok(());
+        }
+        self.ensure_enough_hosts().await?;
+        let set = self.save_set(name, old.as_ref(), Some(wanted)).await?;
+        self.fill(&set, &wanted, &missing, &image, &catalog).await
+    }
+
+    /// It also makes those anew that are missing below the count.
+    pub async fn resize_desktops(&self, name: &str, count: u32, force: Force, run: Run) -> Result<()> {
+        check_count(count)?;
+        let (old, before, catalog) = self.existing_set(name).await?;
+        let (after, missing) = (Desktops { count, ..before }, missing(name, before.count, count, &catalog)?);
+        let surplus = Vec::from_iter(catalog.members(name, before.count).into_iter().filter(|it| it.number > count));
+        let gone =
+            || format!("the image of the set {name} has been deleted; choose one with `blockpool desktops push`");
+        let image = (!missing.is_empty()).then(|| catalog.image(before.image).with_context(gone)).transpose()?;
+        notice(&match image {
+            Some(image) if surplus.is_empty() => format!("{name} gets {} on {}", describe(&missing), image.volume),
+            Some(image) => {
+                format!("{name} gets {} on {}, and loses {}", describe(&missing), image.volume, lost(&surplus))
+            }
+            None if surplus.is_empty() => format!("{name} has its {count} desktops already"),
+            None => format!("{name} loses {}", lost(&surplus)),
+        });
+        ensure_is_meant(&surplus, &before, force)?;
+        if run == Run::Dry {
+            return Ok(());
+        }
+        self.delete_slots(&surplus, force).await?;
+        let set = self.save_set(name, Some(&old), Some(after)).await?;
+        let Some(image) = image else { return Ok(()) };
+        self.fill(&set, &after, &missing, image, &catalog).await
+    }
+
+    pub async fn delete_desktops(&self, name: &str, force: Force, run: Run) -> Result<()> {
+        let (old, catalog) = self.set_and_catalog(name).await?;
+        let old = old.with_context(|| no_such_set(name))?;
+        let members = catalog.members(name, old.desktops.map_or(0, |it| it.count));
+        match &old.desktops {
+            Some(before) => {
+                notice(&format!("{name} goes, with {}", lost(&members)));
+                ensure_is_meant(&members, before, force)?;
+            }
+            None => notice(&format!("{name} has been deleted already")),
+        }
+        if run == Run::Real {
+            self.delete_slots(&members, force).await?;
+            self.save_set(name, Some(&old), None).await?;
+        }
+        Ok(())
+    }
+
+    async fn delete_slots(&self, slots: &[Slot<'_>], force: Force) -> Result<()> {
+        if slots.is_empty() {
+            return Ok(());
+        }
+        self.array.probe().await?;
+        let ids = slots.iter().map(|slot| DiskId(slot.name.named.identity().0)).collect();
+        let guard = Guard::for_deleting(self, force, &ids).await?.of_desktops();
+        self.delete_found(slots.iter().map(|slot| slot.name.clone()).collect(), &guard).await
+    }
+
+    /// A desktop has its auto-reset from its first head on, so no interruption leaves one that keeps its data by mistake.
+    async fn fill(
+        &self,
+        set: &DesktopSet,
+        desktops: &Desktops,
+        missing: &[String],
+        image: &Image,
+        catalog: &Catalog,
+    ) -> Result<()> {
+        // What an earlier command has half made may be of another image, and so be no repetition of this clone.
+        let mut left = catalog.members(&set.name, desktops.count);
+        left.retain(|slot| slot.disk().is_none());
+        let is_half_made = |slot: &Slot| {
+            matches!(slot.name.named, Named::Claimed(Claim { stage: Stage::Making | Stage::Undoing, .. }))
+        };
+        let (half_made, half_deleted): (Vec<_>, Vec<_>) = left.into_iter().partition(is_half_made);
+        first_failure(join_all(half_made.iter().map(|slot| self.settle_half_made(&slot.name.name))).await)?;
+        self.delete_slots(&half_deleted, Force::No).await?;
+
+        let now = self.catalog().await?;
+        let members = now.members(&set.name, desktops.count);
+        let whole = BTreeSet::from_iter(members.iter().filter_map(Slot::disk).map(|disk| &*disk.name));
+        let clones = Vec::from_iter(
+            missing.iter().filter(|it| !whole.contains(it.as_str())).map(|it| (it, &*image.volume.name)),
+        );
+        self.ensure_not_overtaken(set).await?;
+        match desktops.is_persistent {
+            true => self.clone_disks(&clones, Layout::Layered, CloneSource::Checked).await?,
+            false => self.clone_with_auto_reset(&clones).await?,
+        }
+        self.ensure_not_overtaken(set).await
+    }
+}
+
+/// The desktops that a set lacks, if it goes from one count to another. It never takes a disk in that it has not made.
+fn missing(set: &str, before: u32, after: u32, catalog: &Catalog) -> Result<Vec<String>> {
+    let slots = Vec::from_iter(catalog.slots(set).into_iter().filter(|slot| slot.number <= after));
+    let is_other = |slot: &&Slot| slot.number > before || matches!(slot.name.named, Named::Image(_));
+    let taken = Vec::from_iter(slots.iter().filter(is_other).map(|slot| &slot.name.name));
+    ensure!(
+        taken.is_empty(),
+        "the set {set} would need names that other disks or images have ({}); delete those, or use a set of another name",
+        some_of(&taken)
+    );
+    let whole = BTreeSet::from_iter(slots.iter().filter(|slot| slot.disk().is_some()).map(|slot| slot.number));
+    Ok((1..=after).filter(|number| !whole.contains(number)).map(|number| disk_name(set, number)).collect())
+}
+
+/// Refuses before any disk is deleted, since the set that was named by mistake is one whose desktops are in use.
+fn ensure_is_meant(doomed: &[Slot], set: &Desktops, force: Force) -> Result<()> {
+    let names = |is_meant: &dyn Fn(&Slot) -> bool| {
+        Vec::from_iter(doomed.iter().filter(|it| is_meant(it)).map(|it| &it.name.name))
+    };
+    let (persistent, in_use) = (names(&|slot| slot.is_persistent(set)), names(&|slot| slot.awaits_shutdown()));
+    if force == Force::No && !persistent.is_empty() {
+        bail!(
+            "nothing is deleted, since persistent desktops would lose all their data ({}); if that is meant, add --force",
+            some_of(&persistent)
+        );
+    }
+    ensure!(
+        force == Force::Yes || in_use.is_empty(),
+        "nothing is deleted, since some desktops are running or saved ({}); shut their VMs down, or if those have \
+         ended, add --force",
+        some_of(&in_use)
+    );
+    Ok(())
+}
+
+fn lost(slots: &[Slot]) -> String {
+    describe(&Vec::from_iter(slots.iter().map(|slot| slot.name.name.clone())))
+}
+
+/// As in "200 desktops (sales-0001 to sales-0200)".
+fn describe(names: &[String]) -> String {
+    match names {
+        [] => "no desktops".into(),
+        [only] => format!("1 desktop ({only})"),
+        [first, .., last] => format!("{} desktops ({first} to {last})", names.len()),
+    }
+}
