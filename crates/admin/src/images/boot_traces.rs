@@ -21,16 +21,24 @@ impl Operator {
     pub async fn read_boot_trace(&self, image: VolumeId) -> Result<Vec<Boot>> {
         let volume = Volume::boot_trace(image);
         let mut saves = Vec::new();
+        for (offset, header) in self.trace_headers(image).await? {
+            let slot = self.array.read(&volume, offset, header.blocks() as usize * BLOCK_BYTES).await?;
+            saves.extend(boot_trace::decode(image, &slot).map(|boots| (header.generation, boots)));
+        }
+        Ok(saves.into_iter().max_by_key(|(generation, _)| *generation).map(|(_, boots)| boots).unwrap_or_default())
+    }
+
+    /// Those that are valid, each with its slot's offset.
+    pub(crate) async fn trace_headers(&self, image: VolumeId) -> Result<Vec<(u64, Header)>> {
+        let (volume, mut headers) = (Volume::boot_trace(image), Vec::new());
         for offset in (0..SLOTS).map(slot_offset) {
             let head = match self.array.read(&volume, offset, BLOCK_BYTES).await {
                 Err(Error::Gone(_) | Error::NotFound(_)) => break,
                 head => head?,
             };
-            let Ok(header) = Header::parse(image, &head) else { continue };
-            let slot = self.array.read(&volume, offset, header.blocks() as usize * BLOCK_BYTES).await?;
-            saves.extend(boot_trace::decode(image, &slot).map(|boots| (header.generation, boots)));
+            headers.extend(Header::parse(image, &head).map(|header| (offset, header)));
         }
-        Ok(saves.into_iter().max_by_key(|(generation, _)| *generation).map(|(_, boots)| boots).unwrap_or_default())
+        Ok(headers)
     }
 
     /// Gives an image a first trace, which any that the hosts save will supersede.

@@ -9,6 +9,7 @@ pub(crate) mod index;
 pub(crate) mod inherit;
 pub(crate) mod lost_index;
 pub(crate) mod overlays;
+pub(crate) mod rehearse;
 pub(crate) mod remove;
 pub(crate) mod unpack;
 pub(crate) mod volumes;

@@ -20,8 +20,10 @@ const POLL: Duration = Duration::from_millis(200);
 /// Loading has ended when the pool has gained none of the sample for this long.
 const STALLED_AFTER: Duration = Duration::from_secs(15);
 
-/// Less than any kernel.
-pub(crate) const LEAST_BOOT_BYTES: u64 = 1 << 20;
+/// More than a firmware reads of a disk that it can't boot, and less than any kernel.
+pub(crate) const LEAST_BOOT_BYTES: u64 = 256 << 10;
+/// A save of this many blocks has over a thousand steps, and so a boot.
+const LONG_SAVE_BLOCKS: u64 = 4;
 
 /// An image's boot, by its trace.
 #[derive(Clone, Copy, Debug)]
@@ -38,9 +40,10 @@ impl BootInPool {
 }
 
 impl Operator {
-    /// Whether its trace has more than what a firmware reads of a disk that it can't boot.
+    /// `status` asks this of every image, so a long trace is judged by its header alone.
     pub(crate) async fn has_boot(&self, image: &Image) -> Result<bool> {
-        Ok(bytes_of(&self.trace_of(image).await?) >= LEAST_BOOT_BYTES)
+        let is_long = self.trace_headers(image.volume.id).await?.iter().any(|(_, it)| it.blocks() >= LONG_SAVE_BLOCKS);
+        Ok(is_long || bytes_of(&self.trace_of(image).await?) >= LEAST_BOOT_BYTES)
     }
 
     /// Returns once the pool has the whole boot, or takes no more of it.

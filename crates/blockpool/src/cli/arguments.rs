@@ -315,6 +315,12 @@ pub enum ImageCommand {
         /// The image's name
         name: String,
     },
+    /// Boot an image once under QEMU, so that its first desktops follow a trace
+    ///
+    /// Run it on a host. The VM has no network, and what it writes goes to a temporary file in TMPDIR, or else in
+    /// /var/tmp. The command ends when the guest stops reading or powers off, and after five minutes at the latest. The
+    /// boot is in the pool then. An image that logs a user in by itself gets that into its trace too.
+    Rehearse(super::rehearse::RehearseArguments),
     /// List the images, and how much of each one's boot is in the pool
     List {
         /// Print JSON

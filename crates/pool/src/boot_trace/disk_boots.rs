@@ -9,7 +9,7 @@ use std::time::Duration;
 /// The recordings take at most one part in this many of the host's memory. The oldest make way.
 const MEMORY_SHARE: usize = 256;
 const MOST_RECORDINGS: usize = 256;
-pub(crate) const LONGEST_BOOT: Duration = Duration::from_secs(300);
+pub const LONGEST_BOOT: Duration = Duration::from_secs(300);
 
 /// What one connection read first. It need not be a boot.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,8 +9,7 @@ mod recognise;
 mod step;
 mod translate;
 
-pub(crate) use disk_boots::LONGEST_BOOT;
-pub use disk_boots::{DiskBoot, DiskBoots};
+pub use disk_boots::{DiskBoot, DiskBoots, LONGEST_BOOT};
 pub use file::{Header, SLOTS, Unusable, decode, encode, slot_start};
 pub use merge::merge;
 pub use recognise::is_boot;

@@ -3,6 +3,7 @@
 mod host_row;
 mod problems;
 mod unlisted;
+mod untraced;
 
 pub use host_row::Totals;
 pub use host_row::{HostRow, HostState};
@@ -43,10 +44,11 @@ impl Operator {
         let census = if self.managed.is_some() { Some(self.etcd.census().await?) } else { None };
         self.etcd.set_endpoints(census.iter().flat_map(Census::endpoints).collect());
         let (replicas, names) = (self.agreed_replicas().await?, self.etcd.names().await?);
-        let (looked, silent, unlisted) = tokio::join!(
+        let (looked, silent, unlisted, untraced) = tokio::join!(
             self.look_at(self.etcd.disks().await?),
             self.etcd.silent_endpoints(),
-            self.unlisted_manifests()
+            self.unlisted_manifests(),
+            self.untraced_images(&names)
         );
         let ((disks, survey), etcd) = (looked?, EtcdHealth { is_full: self.etcd.is_full().await?, silent, census });
         let mut hosts: Vec<HostRow> =
@@ -57,7 +59,7 @@ impl Operator {
         if self.folder.is_some() {
             problems.splice(..0, problems::of_missing_digests(&disks, &names));
         }
-        problems.extend(unlisted);
+        problems.extend(unlisted.into_iter().chain(untraced));
         problems.sort_by_key(|problem| std::cmp::Reverse(problem.severity));
         Ok(Status {
             health: problems.first().map_or(Severity::Ok, |worst| worst.severity),
