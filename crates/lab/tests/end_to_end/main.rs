@@ -14,6 +14,7 @@ mod clients;
 mod copies;
 mod deleting;
 mod departures;
+mod desktops;
 mod disk_names;
 mod fence_agent;
 mod file_back_end;

@@ -17,6 +17,7 @@ use std::process::Command;
 pub const GOLDEN: &str = "golden";
 /// Only the labs that reset disks have it.
 pub const OLD_IMAGE: &str = "old";
+pub const FIRST_DESKTOP: &str = "-0001";
 const RECOVER: &str = "recover --accept-data-loss";
 const REOPEN_DAMAGED: &str = "disk reopen NAME --accept-data-loss --accept-damage CODE";
 /// The seed of what a disk holds before its last write.
@@ -28,13 +29,13 @@ const LAST_HOST: usize = HOSTS - 1;
 pub const NOT_STOPPED: &[&str] = &[
     // These only read.
     "status", "top", "image list", "disk list", "disk check", "disk snapshots", "completions", "libvirt xml", "ca list",
-    "disk uri", "upgrade status", "config check",
+    "disk uri", "desktops list", "upgrade status", "config check",
     // This changes only libvirt's definition of a VM, in one step.
     "libvirt pin",
     // These write only to a local folder.
     "ca create", "ca enrol", "ca crl", "manual", "disk export",
-    // This writes only a boot trace, which is a hint: no read can be wrong for it.
-    "image warm",
+    // These write only a boot trace, which is a hint: no read can be wrong for it.
+    "image warm", "image rehearse",
     // These change the cluster only as `disk attach`, `detach` and `handover` do, and need libvirt.
     "libvirt plug", "libvirt hook", "libvirt watch", "libvirt retry", "libvirt confirm-save",
     "libvirt await-vm", "libvirt watch-older",
@@ -58,7 +59,7 @@ pub const NOT_STOPPED: &[&str] = &[
 
 pub struct Case {
     /// `NAME` stands for the subject, which is a new name in each trial, `TOKEN` for its current token, and `CODE` for
-    /// the code of its damage.
+    /// the code of its damage. `SET` stands for a set whose first desktop is the subject.
     pub command: &'static str,
     /// What sets this case apart from others with the same command.
     pub remark: &'static str,
@@ -214,6 +215,27 @@ pub const CASES: &[Case] = &[
         conclude: is_listed_as_golden,
         ..case("disk reset NAME --to golden", clone_of_old_image, Kind::CLONE, Kind::CLONE)
     },
+    Case {
+        content: |_| content(GOLDEN),
+        conclude: is_all_of_its_set,
+        ..case("desktops create SET --image golden --count 1", |_, _| Ok(()), Kind::Nothing, Kind::CLONE)
+    },
+    Case {
+        content: |_| content(GOLDEN),
+        conclude: is_all_of_its_set,
+        ..case("desktops resize SET --count 1", empty_set, Kind::Nothing, Kind::CLONE)
+    },
+    Case {
+        resets: true,
+        conclude: is_all_of_its_set,
+        ..case("desktops push SET --image golden", desktop_of_old_image, Kind::CLONE, Kind::CLONE)
+    },
+    Case {
+        resets: true,
+        conclude: is_all_of_its_set,
+        ..case("desktops rollback SET", pushed_desktop, Kind::CLONE, Kind::CLONE)
+    },
+    Case { conclude: set_is_gone, ..case("desktops delete SET", dirty_desktop, Kind::CLONE, Kind::Nothing) },
     Case { conclude: has_auto_reset, ..case("disk auto-reset NAME on", dirty_clone, Kind::CLONE, Kind::CLONE) },
     Case { conclude: has_grown, ..case("disk resize NAME --size 128K", disk_in_use, Kind::DISK, Kind::DISK) },
     case("disk delete NAME", dirty_clone, Kind::CLONE, Kind::Nothing),
@@ -292,6 +314,46 @@ fn clone_of_old_image(site: &Site, name: &str) -> Result<()> {
 fn is_listed_as_golden(site: &Site, name: &str) -> Result<()> {
     let row = row(site, name)?;
     ensure!(row["image"] == GOLDEN && row["next_image"].is_null(), "{name} is listed as {row}");
+    Ok(())
+}
+
+pub fn set_of(desktop: &str) -> &str {
+    desktop.trim_end_matches(FIRST_DESKTOP)
+}
+
+fn empty_set(site: &Site, name: &str) -> Result<()> {
+    site.run(&format!("desktops create {} --image {GOLDEN} --count 0", set_of(name)))
+}
+
+fn dirty_desktop(site: &Site, name: &str) -> Result<()> {
+    site.run(&format!("desktops create {} --image {GOLDEN} --count 1", set_of(name)))?;
+    write_and_hang_up(site, name)
+}
+
+fn desktop_of_old_image(site: &Site, name: &str) -> Result<()> {
+    site.run(&format!("desktops create {} --image {OLD_IMAGE} --count 1", set_of(name)))?;
+    write_and_hang_up(site, name)
+}
+
+fn pushed_desktop(site: &Site, name: &str) -> Result<()> {
+    site.run(&format!("desktops create {} --image {GOLDEN} --count 1", set_of(name)))?;
+    site.run(&format!("desktops push {} --image {OLD_IMAGE}", set_of(name)))?;
+    write_and_hang_up(site, name)
+}
+
+fn set_row(site: &Site, desktop: &str) -> Result<Option<Value>> {
+    let rows: Vec<Value> = serde_json::from_str(&site.query("desktops list --json")?)?;
+    Ok(rows.into_iter().find(|row| row["name"] == set_of(desktop)))
+}
+
+fn is_all_of_its_set(site: &Site, name: &str) -> Result<()> {
+    let set = set_row(site, name)?.context("its set is not listed")?;
+    ensure!(set["image"] == GOLDEN && set["count"] == 1 && set["disks"] == json!([name]), "its set is {set}");
+    is_listed_as_golden(site, name).and_then(|()| has_auto_reset(site, name))
+}
+
+fn set_is_gone(site: &Site, name: &str) -> Result<()> {
+    ensure!(set_row(site, name)?.is_none(), "the set of {name} is still listed");
     Ok(())
 }
 

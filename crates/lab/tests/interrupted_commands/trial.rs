@@ -202,14 +202,15 @@ impl<'a> Bench<'a> {
 
     fn new_subject(&mut self) -> Result<Subject> {
         self.trials += 1;
-        let (case, name) = (self.case, format!("vm{}", self.trials));
+        let suffix = if self.case.command.contains("SET") { cases::FIRST_DESKTOP } else { "" };
+        let (case, name) = (self.case, format!("vm{}{suffix}", self.trials));
         if case.reach == Reach::NewCluster {
             self.finished.clear();
         }
         (case.prepare)(self.site, &name).context("can't prepare the case")?;
         let before = case.before.holding((case.content)(&name));
         let after = case.after.holding(if case.resets { content(GOLDEN) } else { (case.content)(&name) });
-        let mut command = case.command.replace("NAME", &name);
+        let mut command = case.command.replace("NAME", &name).replace("SET", cases::set_of(&name));
         if command.contains("TOKEN") {
             command = command.replace("TOKEN", self.site.tokens(&name)?.first().context("it is not attached")?);
         }

@@ -1,6 +1,7 @@
 //! Every procedure of the operator's guide, run from its page on a site of containers (`site`).
 
 mod coverage;
+mod desktops;
 mod guest;
 mod installing;
 mod maintenance;
@@ -19,6 +20,7 @@ use page::Procedure;
 
 const README: &str = "README.md";
 const GETTING_STARTED: &str = "docs/getting-started.md";
+const DESKTOPS: &str = "docs/desktops.md";
 const OWN_ETCD: &str = "docs/own-etcd.md";
 const SECURITY: &str = "docs/security.md";
 const OPERATIONS: &str = "docs/operations.md";
@@ -52,6 +54,10 @@ procedures! {
     running_vms::a_vm_on_an_overlay_outlives_a_restart: OPERATIONS, ["A qcow2 overlay on an image"];
     running_vms::an_image_is_indexed_and_warmed: OPERATIONS, ["Indexes, and new versions of an image"];
     running_vms::desktops_are_reset_and_a_disk_grows: OPERATIONS, ["Resetting desktops", "Growing a disk"];
+    desktops::a_set_is_made_patched_and_rolled_back: DESKTOPS, [
+        "1. Import the image, and rehearse it", "2. Make the desktops", "3. Define their VMs", "4. Patch", "5. Roll back",
+        "6. Grow, shrink and delete",
+    ];
     running_vms::disks_are_deleted_and_their_neighbours_spared: OPERATIONS, ["Deleting disks"];
     running_vms::files_are_adopted_backed_up_and_released: OPERATIONS, ["Existing disks and backups"];
     running_vms::blockpool_is_taken_out: OPERATIONS, ["Taking blockpool out"];

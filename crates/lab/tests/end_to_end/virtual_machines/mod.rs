@@ -1,6 +1,7 @@
 //! A Linux guest with ext4 lives through migrations, a restart and a crash of its host, and a power cut of the site.
 
 pub mod qemu;
+mod rehearsal;
 mod rollout;
 
 use crate::harness::{Cluster, Run, tool, wait_until};
