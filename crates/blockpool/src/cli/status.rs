@@ -82,7 +82,8 @@ fn describe(status: &Status, period: &str) -> String {
     let totals = &status.totals;
     let up = status.hosts.iter().filter(|host| host.state == HostState::Up).count();
     let states = status.disks.iter().filter(|(_, count)| **count > 0);
-    let states: String = states.map(|(state, count)| format!(", {count} {state}")).collect();
+    // Every disk with a VM is in the state `dirty`, even if the array has all its writes.
+    let states: String = states.map(|(state, count)| format!(", {count} {}", state.replace("dirty", "open"))).collect();
     let mut lines = vec![
         format!(
             "{}: {up} of {} hosts up, N={}",

@@ -161,7 +161,7 @@ fn a_disk_that_lost_its_log_waits_says_for_whom_and_is_reopened_only_on_the_oper
     cluster.ok("disk reopen vm --accept-data-loss");
     let mut reader = cluster.start_guest(3, "vm");
     assert_eq!(reader.read(0, 4096), [1; 4096]);
-    wait_for_status(&cluster, 0, "1 dirty");
+    wait_for_status(&cluster, 0, "1 open");
     cluster.stop_guest(reader, "vm");
     wait_for_status(&cluster, 0, "1 clean");
 }
