@@ -86,7 +86,7 @@ mod tests {
             parts.iter().for_each(|(place, bytes)| tables[*place..][..bytes.len()].copy_from_slice(bytes));
             Firmware::of(&tables)
         };
-        let (signature, gpt): ((usize, &[u8]), (usize, &[u8])) = ((510, &[0x55, 0xaa]), (512, b"EFI PART"));
+        let (signature, gpt) = ((510, &[0x55, 0xaa][..]), (512, &b"EFI PART"[..]));
         assert_eq!(disk(&[]), None);
         assert_eq!(disk(&[signature]), Some(Firmware::Bios));
         assert_eq!(disk(&[signature, gpt]), Some(Firmware::Bios));
