@@ -5,6 +5,7 @@
 //! A guest makes way for a proven block at once, but for another unproven one only when it has had its time.
 //! A prefetched block that ends its probation without any use stays only as a spare, which makes way for everything.
 //! A block that has been given up stands apart from all of this: it counts as room, and stays only until that is needed.
+//! So does a *resident*, which the pool has chosen to keep whatever its uses.
 
 pub(crate) type Slot = u32;
 
@@ -38,6 +39,8 @@ enum Rank {
     Guest,
     Main,
     GivenUp,
+    /// It is in none of an `Eviction`'s queues.
+    Resident,
 }
 
 /// What eviction knows of one slot.
@@ -49,7 +52,7 @@ pub(crate) struct Standing {
     /// It came before any read had asked for it, and has had no use since.
     is_prefetched: bool,
     rank: Rank,
-    /// The minute at which it got its rank.
+    /// The minute at which it got its rank. For a resident, the review that last named it.
     since: u16,
 }
 
@@ -60,6 +63,15 @@ impl Standing {
 
     pub fn is_given_up(&self) -> bool {
         self.rank == Rank::GivenUp
+    }
+
+    pub fn is_resident(&self) -> bool {
+        self.rank == Rank::Resident
+    }
+
+    /// It goes on as a new block that has had the same uses.
+    pub fn retire(&mut self) {
+        (self.rank, self.is_prefetched) = (Rank::Probation, self.uses == 0);
     }
 
     pub fn count_use(&mut self) {
@@ -87,6 +99,18 @@ impl Queue {
         self.len += 1;
     }
 
+    fn append(&mut self, slots: &mut [Standing], later: &Queue) {
+        if later.len == 0 {
+            return;
+        }
+        slots[later.oldest as usize].older = self.newest;
+        match self.newest {
+            NONE => self.oldest = later.oldest,
+            newest => slots[newest as usize].newer = later.oldest,
+        }
+        (self.newest, self.len) = (later.newest, self.len + later.len);
+    }
+
     fn remove(&mut self, slots: &mut [Standing], slot: Slot) {
         let Standing { older, newer, .. } = slots[slot as usize];
         match older {
@@ -101,10 +125,68 @@ impl Queue {
     }
 }
 
+/// The residents, in the order in which the latest *review* has named them. The last to be named is the first to go.
+pub(crate) struct Residents {
+    reviewed: Queue,
+    /// Those that only earlier reviews have named. They go before the others.
+    former: Queue,
+    /// Never 0.
+    review: u16,
+}
+
+impl Residents {
+    pub const NONE: Residents = Residents { reviewed: Queue::EMPTY, former: Queue::EMPTY, review: 1 };
+
+    pub fn reviewed(&self) -> usize {
+        self.reviewed.len
+    }
+
+    pub fn is_reviewed(&self, standing: &Standing) -> bool {
+        standing.is_resident() && standing.since == self.review
+    }
+
+    /// The slot must not be queued.
+    pub fn name(&self, standing: &mut Standing) {
+        (standing.rank, standing.since) = (Rank::Resident, self.review);
+    }
+
+    pub fn begin_review(&mut self, slots: &mut [Standing]) {
+        let later = std::mem::replace(&mut self.former, std::mem::replace(&mut self.reviewed, Queue::EMPTY));
+        self.former.append(slots, &later);
+        if self.review == u16::MAX {
+            slots.iter_mut().filter(|standing| standing.is_resident()).for_each(|standing| standing.since = 0);
+        }
+        self.review = self.review.checked_add(1).unwrap_or(1);
+    }
+
+    pub fn push(&mut self, slots: &mut [Standing], slot: Slot) {
+        self.queue_of(slots[slot as usize]).push(slots, slot);
+    }
+
+    pub fn remove(&mut self, slots: &mut [Standing], slot: Slot) {
+        self.queue_of(slots[slot as usize]).remove(slots, slot);
+    }
+
+    pub fn last_former(&self) -> Option<Slot> {
+        Some(self.former.newest).filter(|slot| *slot != NONE)
+    }
+
+    /// The slot to evict, which is still queued. There must be one.
+    pub fn choose(&self) -> Slot {
+        self.last_former().unwrap_or(self.reviewed.newest)
+    }
+
+    fn queue_of(&mut self, standing: Standing) -> &mut Queue {
+        if self.is_reviewed(&standing) { &mut self.reviewed } else { &mut self.former }
+    }
+}
+
 pub(crate) struct Eviction {
     /// By rank.
     queues: [Queue; 5],
     policy: Policy,
+    /// The residents that count as this queue's proven blocks, although they are queued elsewhere.
+    residents: usize,
     welcomed: usize,
     /// Part of the key of blocks that lately failed probation. A newer one overwrites an older.
     ghosts: Vec<u32>,
@@ -112,12 +194,31 @@ pub(crate) struct Eviction {
 
 impl Eviction {
     pub fn new(capacity_blocks: usize, policy: Policy) -> Eviction {
-        Eviction { queues: [Queue::EMPTY; 5], policy, welcomed: 0, ghosts: vec![0; capacity_blocks.max(1)] }
+        Eviction {
+            queues: [Queue::EMPTY; 5],
+            policy,
+            residents: 0,
+            welcomed: 0,
+            ghosts: vec![0; capacity_blocks.max(1)],
+        }
     }
 
     /// Without the blocks that have been given up.
     pub fn len(&self) -> usize {
         self.queues[..Rank::GivenUp as usize].iter().map(|queue| queue.len).sum()
+    }
+
+    pub fn count_residents(&mut self, residents: usize) {
+        self.residents = residents;
+    }
+
+    /// Probation's part of so many blocks, times its policy's share. An eighth is always left for proven blocks.
+    fn probation_basis(&self, blocks: usize) -> usize {
+        (blocks + self.residents).min(blocks * self.policy.probation_share * 7 / 8)
+    }
+
+    pub fn probation_blocks(&self, blocks: usize) -> usize {
+        self.probation_basis(blocks) / self.policy.probation_share
     }
 
     pub fn given_up(&self) -> usize {
@@ -155,7 +256,7 @@ impl Eviction {
         for _ in 0..2 {
             let Queue { oldest, len, .. } = self.queues[Rank::Probation as usize];
             let has_room = self.len() - self.queues[Rank::Spare as usize].len < limit;
-            if len * self.policy.probation_share > limit && has_room {
+            if len * self.policy.probation_share > self.probation_basis(limit) && has_room {
                 let rank = if slots[oldest as usize].is_prefetched { Rank::Spare } else { Rank::Guest };
                 self.move_to(slots, oldest, rank, minute);
             }
@@ -174,7 +275,7 @@ impl Eviction {
                 }
                 None => {}
             }
-            let is_due = probation.len * self.policy.probation_share >= self.len();
+            let is_due = probation.len * self.policy.probation_share >= self.probation_basis(self.len());
             let slot = if is_due {
                 probation.oldest
             } else if guests.len > 0 {

@@ -82,6 +82,43 @@ impl Store {
         self.0.borrow_mut().give_up(key)
     }
 
+    /// Makes those of these blocks that are here *residents*, until this review has `limit` of them. Residents outlast
+    /// all other clean blocks. When pins need their room, the last to be named goes first.
+    pub fn make_resident<'a>(&self, fingerprints: impl Iterator<Item = &'a Fingerprint>, limit: usize) {
+        let mut table = self.0.borrow_mut();
+        for fingerprint in fingerprints {
+            if let Some(slot) = table.find_key(fingerprint.key()).filter(|_| table.reviewed_residents() < limit) {
+                table.make_resident(slot);
+            }
+        }
+    }
+
+    /// Begins a *review*, which names again the residents that are to stay so.
+    pub fn review_residents(&self) {
+        self.0.borrow_mut().review_residents();
+    }
+
+    /// Makes up to `most` residents that this review hasn't named ordinary blocks. Returns whether more may be left.
+    pub fn retire_residents(&self, most: usize) -> bool {
+        let mut table = self.0.borrow_mut();
+        (0..most).all(|_| table.retire_resident())
+    }
+
+    /// Those that aren't pinned.
+    pub fn resident_blocks(&self) -> usize {
+        self.0.borrow().resident_blocks()
+    }
+
+    /// The part of those that this review has named.
+    pub fn reviewed_residents(&self) -> usize {
+        self.0.borrow().reviewed_residents()
+    }
+
+    /// How many residents there is room for beside the pins.
+    pub fn resident_limit_blocks(&self) -> usize {
+        self.0.borrow().resident_limit_blocks()
+    }
+
     /// Brings these blocks' entries into the processor's cache, for look-ups that are about to follow.
     pub fn warm<'a>(&self, fingerprints: impl Iterator<Item = &'a Fingerprint>) {
         self.0.borrow().warm(fingerprints);

@@ -1,11 +1,14 @@
 //! Inside the content store: its slots, their index, and the division of memory.
 
-use crate::eviction::{Eviction, Policy, Slot, Standing};
+use crate::eviction::{Eviction, Policy, Residents, Slot, Standing};
 use crate::{BLOCK_BYTES, Block, Fingerprint, Random, mix};
 use hashbrown::HashTable;
 
 /// Local copies may fill all memory that nothing else wants, and are sure of this part of what is left for clean blocks.
 const COPY_SHARE: usize = 8;
+/// Residents may take this many sixteenths of what is left for clean blocks. They are evicted only when dirty data has
+/// left them with one more, so the two don't trade places at each write.
+const RESIDENT_SIXTEENTHS: usize = 12;
 /// Tables are made at full size, so that growing never stalls a host. Past 64 GiB they do grow.
 const MAX_RESERVED_SLOTS: usize = 16 << 20;
 
@@ -45,6 +48,9 @@ pub(crate) struct Table {
     free: Vec<Slot>,
     /// By role. A block is queued while it has a role and no pin.
     queues: [Eviction; 2],
+    /// These are queued here instead. They keep their roles, and are counted by them.
+    residents: Residents,
+    resident_counts: [usize; 2],
 }
 
 fn reader_bit(reader: u64) -> u32 {
@@ -69,6 +75,8 @@ impl Table {
             standings: Vec::with_capacity(slots),
             free: Vec::new(),
             queues: [Eviction::new(slots, Policy::PRIMARY), Eviction::new(slots, Policy::CACHED)],
+            residents: Residents::NONE,
+            resident_counts: [0; 2],
         }
     }
 
@@ -153,11 +161,49 @@ impl Table {
     pub fn give_up(&mut self, key: u64) -> Option<Role> {
         let slot = self.find_key(key)?;
         let Entry { role: Some(role), pins: 0, readers: 0, .. } = self.entries[slot as usize] else { return None };
-        if self.standings[slot as usize].is_popular() {
+        if self.standings[slot as usize].is_popular() || self.standings[slot as usize].is_resident() {
             return None;
         }
         self.queues[role as usize].give_up(&mut self.standings, slot, self.minute);
         Some(role)
+    }
+
+    pub fn make_resident(&mut self, slot: Slot) {
+        let role = self.entries[slot as usize].role;
+        if role.is_none() {
+            self.standings[slot as usize] = Standing::default();
+        } else if self.residents.is_reviewed(&self.standings[slot as usize]) {
+            return;
+        }
+        self.dequeue(slot);
+        self.entries[slot as usize].role = role.or(Some(Role::Cached));
+        self.residents.name(&mut self.standings[slot as usize]);
+        self.enqueue(slot);
+    }
+
+    pub fn review_residents(&mut self) {
+        self.residents.begin_review(&mut self.standings);
+    }
+
+    /// Returns whether there was one.
+    pub fn retire_resident(&mut self) -> bool {
+        let Some(slot) = self.residents.last_former() else { return false };
+        self.dequeue(slot);
+        self.standings[slot as usize].retire();
+        self.enqueue(slot);
+        true
+    }
+
+    pub fn resident_blocks(&self) -> usize {
+        self.resident_counts.iter().sum()
+    }
+
+    pub fn reviewed_residents(&self) -> usize {
+        self.residents.reviewed()
+    }
+
+    pub fn resident_limit_blocks(&self) -> usize {
+        self.clean_limit() * RESIDENT_SIXTEENTHS / 16
     }
 
     /// A block that was given up, and is wanted after all, starts again as a new one.
@@ -211,13 +257,17 @@ impl Table {
         Some(entries.filter(|entry| entry.role == Some(Role::Primary)).map(|entry| entry.key).collect())
     }
 
-    /// Without the blocks that have been given up.
+    /// Without the residents, and the blocks that have been given up.
     fn clean(&self, role: Role) -> usize {
         self.queues[role as usize].len()
     }
 
     pub fn clean_or_given_up(&self, role: Role) -> usize {
-        self.clean(role) + self.queues[role as usize].given_up()
+        self.clean(role) + self.queues[role as usize].given_up() + self.resident_counts[role as usize]
+    }
+
+    fn all_clean(&self) -> usize {
+        self.clean(Role::Primary) + self.clean(Role::Cached) + self.resident_blocks()
     }
 
     fn given_up(&self) -> usize {
@@ -237,18 +287,20 @@ impl Table {
 
     pub fn room_blocks(&self) -> usize {
         let limit = self.clean_limit();
-        (limit - limit / COPY_SHARE).saturating_sub(self.clean(Role::Primary))
+        (limit - limit / COPY_SHARE).saturating_sub(self.clean(Role::Primary) + self.resident_blocks())
     }
 
     pub fn copy_probation_blocks(&self) -> usize {
-        self.copy_limit() / Policy::CACHED.probation_share
+        self.queues[Role::Cached as usize].probation_blocks(self.copy_limit())
     }
 
     /// Evicts until everything fits, or only pinned blocks are left.
     pub fn make_way(&mut self) {
-        let limit = self.clean_limit();
+        let (limit, residents) = (self.clean_limit(), self.resident_blocks());
+        // What is fetched ahead needs as much room beside residents as beside the copies whose place they have taken.
+        self.queues[Role::Cached as usize].count_residents(residents);
         for role in [Role::Cached, Role::Primary] {
-            while self.clean(Role::Primary) + self.clean(Role::Cached) + self.given_up() > limit
+            while self.all_clean() + self.given_up() > limit
                 && let Some(slot) = self.queues[role as usize].oldest_given_up()
             {
                 if role == Role::Primary {
@@ -258,17 +310,23 @@ impl Table {
                 self.release(slot);
             }
         }
-        while self.clean(Role::Primary) + self.clean(Role::Cached) > limit {
+        while self.all_clean() > limit {
             let role = if self.clean(Role::Cached) > limit / COPY_SHARE { Role::Cached } else { Role::Primary };
-            let slot = self.queues[role as usize]
-                .choose(&mut self.standings, self.minute, |slot| self.entries[slot as usize].key);
+            let slot = if role == Role::Primary && self.resident_blocks() > limit * (RESIDENT_SIXTEENTHS + 1) / 16 {
+                self.residents.choose()
+            } else {
+                let key_of = |slot| self.entries[slot as usize].key;
+                self.queues[role as usize].choose(&mut self.standings, self.minute, key_of)
+            };
+            let is_primary = self.entries[slot as usize].role == Some(Role::Primary);
             self.dequeue(slot);
             let block = self.release(slot);
-            if role == Role::Primary {
+            if is_primary {
                 self.evicted.push(block);
             }
         }
-        for (role, limit) in [(Role::Primary, limit - limit / COPY_SHARE), (Role::Cached, self.copy_limit())] {
+        let primary_limit = (limit - limit / COPY_SHARE).saturating_sub(self.resident_blocks());
+        for (role, limit) in [(Role::Primary, primary_limit), (Role::Cached, self.copy_limit())] {
             self.queues[role as usize].use_room(&mut self.standings, self.minute, limit);
         }
     }
@@ -291,13 +349,23 @@ impl Table {
 
     fn enqueue(&mut self, slot: Slot) {
         if let Entry { role: Some(role), pins: 0, .. } = self.entries[slot as usize] {
-            self.queues[role as usize].push(&mut self.standings, slot);
+            if self.standings[slot as usize].is_resident() {
+                self.resident_counts[role as usize] += 1;
+                self.residents.push(&mut self.standings, slot);
+            } else {
+                self.queues[role as usize].push(&mut self.standings, slot);
+            }
         }
     }
 
     fn dequeue(&mut self, slot: Slot) {
         if let Entry { role: Some(role), pins: 0, .. } = self.entries[slot as usize] {
-            self.queues[role as usize].remove(&mut self.standings, slot);
+            if self.standings[slot as usize].is_resident() {
+                self.resident_counts[role as usize] -= 1;
+                self.residents.remove(&mut self.standings, slot);
+            } else {
+                self.queues[role as usize].remove(&mut self.standings, slot);
+            }
         }
     }
 

@@ -126,3 +126,29 @@ fn blocks_used_once_outlast_a_scan_but_not_for_ever() {
     scan(5000..5700);
     assert!((5000..5700).all(|number| has(&store, number)));
 }
+
+#[test]
+fn residents_keep_the_bound_through_any_mix_of_calls_and_more_reviews_than_their_counter_holds() {
+    let (store, mut random, mut pins) = (Store::new(64 * STORED_BLOCK_BYTES), Random::new(1), Vec::new());
+    let blocks: Vec<Block> = (0..100).map(block).collect();
+    for _ in 0..700_000 {
+        let block = &blocks[random.below(blocks.len() as u64) as usize];
+        match random.below(9) {
+            0 => _ = store.insert(block, Role::Primary),
+            1 => _ = store.insert(block, Role::Cached),
+            2 => store.demote(block.fingerprint().key()),
+            3 => _ = store.give_up(block.fingerprint().key()),
+            4 => store.make_resident([block.fingerprint()].iter(), store.resident_limit_blocks()),
+            5 => store.review_residents(),
+            6 => _ = store.retire_residents(usize::from(random.below(20) == 0)),
+            _ if pins.len() < random.below(70) as usize % 63 + 1 => pins.push(store.pin(block.clone())),
+            _ => drop(pins.swap_remove(random.below(pins.len() as u64) as usize)),
+        }
+        drop((store.take_evicted(), store.take_discarded()));
+        assert!(store.used_bytes() <= store.capacity_bytes());
+    }
+    pins.clear();
+    store.review_residents();
+    assert!(!store.retire_residents(65));
+    assert_eq!(store.resident_blocks(), 0);
+}

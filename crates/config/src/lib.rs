@@ -96,8 +96,7 @@ pub struct HostConfig {
     /// Off, this host's read cache is its own.
     #[serde(default = "yes")]
     pub sharing: bool,
-    /// Off, this host loads no image before a guest or the operator asks. The same on every host, since the first one
-    /// of a cell tells the others of the images.
+    /// Off, this host loads only the images' boots before a guest asks, and not their indexes or other content.
     #[serde(default = "yes")]
     pub prewarm: bool,
     /// By default, whether the machine may be a VM. False saves each read of a disk a round trip to its peers. Set it

@@ -5,6 +5,8 @@
 use super::mailbox::{Event, Mailbox};
 use blockpool_block::Incarnation;
 use blockpool_cluster::etcd::{Etcd, LiveHost, Named, Roster};
+use blockpool_host::ImageList;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
@@ -20,16 +22,26 @@ pub async fn follow(me: Incarnation, etcd: Etcd, mut members: watch::Receiver<Ar
         if is_first_of_its_pool(me, &members.borrow_and_update())
             && let Ok(names) = etcd.names().await
         {
-            let images = names.into_iter().filter_map(|name| match name.named {
-                Named::Image(image) => Some(image),
-                _ => None,
-            });
-            mailbox.post(Event::Images(images.collect()));
+            mailbox.post(Event::Images(images_among(names.into_iter().map(|name| name.named))));
         }
         if let Ok(Err(_)) = timeout(LOOK_EVERY, members.changed()).await {
             return;
         }
     }
+}
+
+/// An image that a disk is about to be reset to counts as having a clone.
+fn images_among(names: impl Iterator<Item = Named>) -> ImageList {
+    let (mut images, mut cloned) = (Vec::new(), BTreeSet::new());
+    for named in names {
+        match named {
+            Named::Image(image) => images.push(image),
+            Named::Disk(disk) => cloned.extend(disk.origin.iter().chain(&disk.next_origin).map(|image| image.id)),
+            Named::Claimed(_) => {}
+        }
+    }
+    let (with_clones, without_clones) = images.into_iter().partition(|image| cloned.contains(&image.id));
+    ImageList { with_clones, without_clones }
 }
 
 /// A host that doesn't share is a pool by itself.

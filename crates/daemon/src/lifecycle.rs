@@ -126,9 +126,7 @@ pub async fn start(
     let (notices, managed) = (Notices::new(array.clone(), cluster), config.etcd.managed.clone());
     let tracer = Tracer { notices, name: host.name.clone(), managed, turn: Arc::default() };
     tokio::spawn(tracer.clone().run());
-    if host.prewarm {
-        tokio::spawn(image_list::follow(me, etcd.clone(), membership.members(), mailbox.clone()));
-    }
+    tokio::spawn(image_list::follow(me, etcd.clone(), membership.members(), mailbox.clone()));
     let catalog =
         Catalog::new(etcd.clone(), mailbox.clone(), me.host, matches!(config.array, ArrayConfig::Files { .. }));
     let home_locks = HomeLocks::new(array.clone());

@@ -45,7 +45,7 @@ pub enum Event {
     HasClient(Token, oneshot::Sender<bool>),
     HangUp(Token, oneshot::Sender<()>),
     FirstBlock(DiskId, Box<Head>, BlockAsker),
-    Images(Vec<Image>),
+    Images(blockpool_host::ImageList),
     Boots(DiskId, oneshot::Sender<Vec<blockpool_host::DiskBoot>>),
     Warm(Image, oneshot::Sender<()>),
     ImageChecked(Image, oneshot::Sender<()>),

@@ -75,7 +75,7 @@ pub enum Input {
         tag: u64,
     },
     /// All images of the cluster, which this host's cell is to prewarm. One host of the cell gets this, again and again.
-    Images(Vec<Image>),
+    Images(blockpool_pool::ImageList),
     /// Load the image's boot trace into the pool of this host's cell.
     Warm(Image),
     /// The operator has found that the image's volume matches its index, and has written that again (R13).

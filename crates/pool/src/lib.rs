@@ -4,7 +4,7 @@
 //!
 //! | folder | subject | a bug there causes |
 //! |---|---|---|
-//! | `prewarm` | filling an idle pool with whole images | slow reads |
+//! | `prewarm` | keeping every boot on an idle host, and filling an idle pool with whole images | slow reads |
 //! | `prefetch` | which blocks to fetch before a guest asks for them | slow reads |
 //! | `image` | from an address in an image to its block: maps, homes, reads in flight | **wrong data** |
 //! | `directory` | from a fingerprint to the host that has the block | slow reads, given one check in `lookup` |
@@ -30,7 +30,9 @@ mod stats;
 pub mod testbed;
 
 pub use io::Output;
-pub use message::{Answer, Ask, AskTrace, Change, Listed, Message, Need, Refusal, Report, Stretch};
+pub use message::{
+    Answer, Ask, AskTrace, BootPages, Change, ImageList, Listed, Message, Need, Refusal, Report, Stretch,
+};
 pub use page::PageId;
 pub use pool::{Config, Pool};
 pub use stats::Stats;

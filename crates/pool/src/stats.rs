@@ -27,6 +27,8 @@ pub struct Stats {
     pub blocks_prewarmed: u64,
     /// How many images the last round of prewarming was for. It is 0 during a round.
     pub images_prewarmed: u64,
+    /// Whether this host has yet to get, or to look over, the images' boots.
+    pub is_pulling_boots: bool,
     pub boot_traces_saved: u64,
     pub index_blocks_read: u64,
     /// Blocks of indexes that were missing or damaged, each time that one had to be rebuilt.
@@ -53,6 +55,8 @@ pub struct Stats {
     pub kept_bytes: u64,
     /// Cached copies of blocks whose primaries are elsewhere.
     pub local_copy_bytes: u64,
+    /// The part of both that is kept because images' boots read it.
+    pub resident_bytes: u64,
     pub map_bytes: u64,
     pub directory_bytes: u64,
     /// See [`Store::dedup_ratio`](blockpool_block::Store::dedup_ratio).

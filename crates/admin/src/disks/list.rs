@@ -138,6 +138,8 @@ pub struct ImageRow {
     pub boot_bytes: Option<u64>,
     /// How much of that is in the pool, estimated from a sample.
     pub boot_in_pool_percent: Option<u32>,
+    /// The same for the host that has least of it in its own memory.
+    pub boot_on_hosts_percent: Option<u32>,
     pub clones: usize,
     /// Those connected to the image itself.
     pub clients: usize,
@@ -204,6 +206,7 @@ impl Operator {
                 indexed: image.index.is_some(),
                 boot_bytes: boot.map(|boot| boot.bytes),
                 boot_in_pool_percent: boot.map(|boot| boot.percent),
+                boot_on_hosts_percent: boot.map(|boot| boot.percent_on_hosts),
                 clones: self.etcd.count_clones(image.id).await?,
                 clients: clients.get(&*image.volume.name).copied().unwrap_or(0),
             })

@@ -1,11 +1,11 @@
-//! Loading an image's boot into the pool, and finding out how much of it is there.
+//! Loading an image's boot into the pool, and finding out how much of it is there and on each host.
 
 use crate::Operator;
 use crate::hosts::contacts::LiveHosts;
 use crate::images::borrow::{Search, sample};
 use anyhow::{Result, ensure};
 use blockpool_block::{BLOCK_BYTES, Cell, Fingerprint, Image};
-use blockpool_pool::boot_trace::Step;
+use blockpool_pool::boot_trace::{Step, is_kept_resident};
 use bytesize::ByteSize;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -31,11 +31,29 @@ pub struct BootInPool {
     pub bytes: u64,
     /// An estimate, for the cell that has least of it.
     pub percent: u32,
+    /// The same for the host that has least of it in its own memory. Hosts that don't answer are left out.
+    pub percent_on_hosts: u32,
+}
+
+/// How many blocks of a sample the cell has that has fewest, and the host that has fewest.
+#[derive(Clone, Copy)]
+struct Held {
+    in_cell: usize,
+    on_host: usize,
+}
+
+impl Held {
+    fn of_boot(self, bytes: u64, sample: &[Fingerprint]) -> BootInPool {
+        let percent = |held: usize| (held * 100).checked_div(sample.len()).unwrap_or(100) as u32;
+        BootInPool { bytes, percent: percent(self.in_cell), percent_on_hosts: percent(self.on_host) }
+    }
 }
 
 impl BootInPool {
     pub fn describe(self, image: &str) -> String {
-        format!("a boot of {image} reads {}, of which {}% is in the pool", ByteSize(self.bytes), self.percent)
+        let BootInPool { bytes, percent, percent_on_hosts } = self;
+        let on_hosts = format!("and at least {percent_on_hosts}% on each host");
+        format!("a boot of {image} reads {}, of which {percent}% is in the pool {on_hosts}", ByteSize(bytes))
     }
 }
 
@@ -46,7 +64,7 @@ impl Operator {
         Ok(is_long || bytes_of(&self.trace_of(image).await?) >= LEAST_BOOT_BYTES)
     }
 
-    /// Returns once the pool has the whole boot, or takes no more of it.
+    /// Returns once the pool and every host have the whole boot, or take no more of it.
     pub async fn warm_image(&self, name: &str) -> Result<BootInPool> {
         let image = self.image(name).await?;
         self.array.probe().await?;
@@ -59,17 +77,18 @@ impl Operator {
         for cell in &cells {
             self.start_warming(cell, &image).await?;
         }
-        let bar = self.byte_bar("loading", bytes);
+        let (bar, is_resident) = (self.byte_bar("loading", bytes), is_kept_resident(&trace));
         let (mut most, mut last_gain) = (0, Instant::now());
         loop {
-            let held = self.held_in_every_cell(&cells, &sample).await;
-            if held > most {
-                (most, last_gain) = (held, Instant::now());
+            let held = self.held(&cells, &sample).await;
+            let done = if is_resident { (held.in_cell + held.on_host) / 2 } else { held.in_cell };
+            if done > most {
+                (most, last_gain) = (done, Instant::now());
             }
-            if held == sample.len() || last_gain.elapsed() > STALLED_AFTER {
-                return Ok(BootInPool { bytes, percent: percent(held, sample.len()) });
+            if done == sample.len() || last_gain.elapsed() > STALLED_AFTER {
+                return Ok(held.of_boot(bytes, &sample));
             }
-            bar.set_position(bytes * held as u64 / sample.len() as u64);
+            bar.set_position(bytes * done as u64 / sample.len() as u64);
             sleep(POLL).await;
         }
     }
@@ -81,8 +100,8 @@ impl Operator {
             return Ok(None);
         }
         let sample = self.sample_of(image, &trace).await?;
-        let held = self.held_in_every_cell(&self.by_cell(members).await?, &sample).await;
-        Ok(Some(BootInPool { bytes: bytes_of(&trace), percent: percent(held, sample.len()) }))
+        let held = self.held(&self.by_cell(members).await?, &sample).await;
+        Ok(Some(held.of_boot(bytes_of(&trace), &sample)))
     }
 
     /// The fingerprints of some of the boot's blocks that aren't zeros. Reading them needs no index.
@@ -119,24 +138,25 @@ impl Operator {
         anyhow::bail!("no host of one cell answers; see `blockpool status`")
     }
 
-    /// How many of the blocks the cell has that has fewest.
-    async fn held_in_every_cell(&self, cells: &[LiveHosts], blocks: &[Fingerprint]) -> usize {
+    async fn held(&self, cells: &[LiveHosts], blocks: &[Fingerprint]) -> Held {
         let ask = async |address| {
             let ask = async { self.contacts.client(address).await.ok()?.holds(blocks.into()).await.ok() };
-            timeout(ANSWER_WITHIN, ask).await.ok().flatten().unwrap_or_default()
+            timeout(ANSWER_WITHIN, ask).await.ok().flatten()
         };
-        let in_cell = async |cell: &LiveHosts| {
-            let answers: Vec<Vec<bool>> = join_all(cell.values().map(|host| ask(host.address))).await;
-            (0..blocks.len()).filter(|place| answers.iter().any(|holds| holds.get(*place) == Some(&true))).count()
+        let ask_cell = async |cell: &LiveHosts| -> Vec<Vec<bool>> {
+            join_all(cell.values().map(|host| ask(host.address))).await.into_iter().flatten().collect()
         };
-        join_all(cells.iter().map(in_cell)).await.into_iter().min().unwrap_or(0)
+        let answers = join_all(cells.iter().map(ask_cell)).await;
+        let count = |hosts: &[Vec<bool>]| {
+            (0..blocks.len()).filter(|place| hosts.iter().any(|holds| holds.get(*place) == Some(&true))).count()
+        };
+        Held {
+            in_cell: answers.iter().map(|cell| count(cell)).min().unwrap_or(0),
+            on_host: answers.iter().flat_map(|cell| cell.chunks(1)).map(count).min().unwrap_or(0),
+        }
     }
 }
 
 fn bytes_of(trace: &[Step]) -> u64 {
     trace.iter().map(|step| u64::from(step.blocks())).sum::<u64>() * BLOCK_BYTES as u64
-}
-
-fn percent(part: usize, whole: usize) -> u32 {
-    (part * 100).checked_div(whole).unwrap_or(100) as u32
 }

@@ -33,7 +33,7 @@ pub enum Command {
     Setup(crate::setup::Command),
     /// Run the daemon, one per hypervisor
     ///
-    /// While the array is idle it loads the images into the pool, unless host.prewarm is false.
+    /// While idle it loads the images' boots, and then their other content unless host.prewarm is false.
     /// In a VM it has each read of a disk confirmed by that disk's peers, unless host.clock_may_stop is false.
     /// On SIGTERM it hands all that it holds to other hosts or to the array, and then ends.
     Host,

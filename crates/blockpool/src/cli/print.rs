@@ -66,6 +66,7 @@ pub fn images(rows: &[ImageRow], as_json: bool) {
             if row.indexed { "yes" } else { "no" }.to_owned(),
             row.boot_bytes.map_or("-".into(), bytes),
             row.boot_in_pool_percent.map_or("-".into(), |percent| format!("{percent}%")),
+            row.boot_on_hosts_percent.map_or("-".into(), |percent| format!("{percent}%")),
             row.clones.to_string(),
             row.clients.to_string(),
             row.pinned_name.clone(),
@@ -75,7 +76,7 @@ pub fn images(rows: &[ImageRow], as_json: bool) {
         json(&rows)
     } else {
         text(&table(
-            ["IMAGE", "SIZE", "INDEXED", "BOOT", "IN POOL", "CLONES", "CLIENTS", "PINNED NAME"],
+            ["IMAGE", "SIZE", "INDEXED", "BOOT", "IN POOL", "ON HOSTS", "CLONES", "CLIENTS", "PINNED NAME"],
             rows.iter().map(cells),
         ))
     };

@@ -112,6 +112,11 @@ impl Snapshot {
         page.counter("prewarmed_bytes", help, pool.blocks_prewarmed * BLOCK_BYTES as u64)?;
         let help = "Images of which this host has loaded all that it can, or 0 while it is loading";
         page.gauge("prewarmed_images", help, pool.images_prewarmed as f64)?;
+        page.gauge("resident_bytes", "Images' boots that this host keeps in its memory", pool.resident_bytes as f64)?;
+        let help = "1 while this host has yet to get or look over the images' boots";
+        page.gauge("pulling_boots", help, f64::from(u8::from(pool.is_pulling_boots)))?;
+        let help = "Not fetched ahead, because this host had the content under another address";
+        page.counter("found_by_fingerprint_bytes", help, pool.blocks_found_by_fingerprint * BLOCK)?;
         page.counter("boot_traces_saved", "Times that this host saved an image's boot trace", pool.boot_traces_saved)?;
         page.counter("pool_requests_served", "Directory and fetch requests of other hosts", pool.requests_served)?;
         page.counter(

@@ -79,7 +79,7 @@ fn what_is_in_use_is_not_deleted_and_a_reused_name_inherits_nothing() {
     assert_eq!(
         images,
         json!([{"name": "golden", "pinned_name": pinned, "size_bytes": MIB, "indexed": true,
-            "boot_bytes": null, "boot_in_pool_percent": null, "clones": 1, "clients": 1}])
+            "boot_bytes": null, "boot_in_pool_percent": null, "boot_on_hosts_percent": null, "clones": 1, "clients": 1}])
     );
     assert!(cluster.fails("image delete golden").contains("clone"));
     assert!(cluster.fails("image delete vm").contains("disk"));

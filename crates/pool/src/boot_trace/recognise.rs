@@ -1,6 +1,7 @@
 //! Tells a boot from other reading.
 
 use super::Step;
+use blockpool_block::{ImageId, Set};
 
 /// A desktop that wakes up or migrates looks like one that boots, but reads less than one part in this many.
 const LEAST_SHARE_OF_A_BOOT: usize = 4;
@@ -10,14 +11,23 @@ const LEAST_SHARE_OUT_OF_ORDER: usize = 50;
 const LEAST_SCAN_STEPS: usize = 4096;
 /// A read that goes back by up to this many times its length is still in order.
 const SLACK_READS: u64 = 128;
+/// A trace of no more pages than this is a look at a disk, and isn't worth room on every host.
+const PAGES_OF_NO_BOOT: usize = 128;
 
 /// `usual_steps` is the length of other boots of the same content.
 pub fn is_boot(steps: &[Step], usual_steps: usize) -> bool {
-    steps.len() * LEAST_SHARE_OF_A_BOOT >= usual_steps && !is_scan(steps)
+    steps.len() * LEAST_SHARE_OF_A_BOOT >= usual_steps && (steps.len() < LEAST_SCAN_STEPS || !is_in_order(steps))
 }
 
-fn is_scan(steps: &[Step]) -> bool {
+/// Whether every host keeps this trace's blocks. Guesses foresee one that is in order.
+pub fn is_kept_resident(trace: &[Step]) -> bool {
+    let mut pages = Set::default();
+    let is_long = trace.iter().any(|step| pages.insert(step.place(ImageId(0)).0) && pages.len() > PAGES_OF_NO_BOOT);
+    is_long && !is_in_order(trace)
+}
+
+fn is_in_order(steps: &[Step]) -> bool {
     let goes_back = |pair: &&[Step]| pair[1].start() + SLACK_READS * u64::from(pair[0].blocks()) < pair[0].start();
     let enough = steps.len() / LEAST_SHARE_OUT_OF_ORDER;
-    steps.len() >= LEAST_SCAN_STEPS && steps.windows(2).filter(goes_back).nth(enough).is_none()
+    steps.windows(2).filter(goes_back).nth(enough).is_none()
 }

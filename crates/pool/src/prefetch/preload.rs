@@ -31,6 +31,10 @@ impl Preloader {
         self.queued * ENTRY_BYTES
     }
 
+    pub fn is_busy(&self) -> bool {
+        !self.queues.is_empty()
+    }
+
     pub fn add(&mut self, image: Image, mut pages: Vec<(u64, Mask)>) {
         pages.truncate(self.limit - self.queued);
         self.queued += pages.len();

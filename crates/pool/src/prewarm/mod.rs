@@ -1,280 +1,95 @@
-//! Fills an idle pool with the images before any guest asks for them. Nothing here can change what a read returns:
-//! blocks are loaded and checked as they are along a boot trace, and only where the index lists them (R13).
+//! Loads images while guests leave this host `quiet`. Nothing here can change what a read returns: blocks are fetched and
+//! checked as they are along a boot trace.
 //!
-//! Each host loads the pages whose home it is, one at a time, in the order of a `round` and at a `pace` that leaves the
-//! array without a queue. It stands aside while guests wait for any image's blocks here. It takes only room that no
-//! primary has, so nothing leaves the pool for it. journal/prewarming.md has the measurements.
+//! The `boots` come first, and each host keeps them all. Then the homes load the rest of the images' `content`.
 
+mod boots;
+mod content;
+mod order;
 mod pace;
+mod quiet;
 mod round;
 
-use crate::image::{Images, Listing};
-use crate::message::{MAX_BOOT_PAGES, Message, Need};
-use crate::page::{Mask, PageId, by_window};
+use crate::image::Images;
+use crate::message::{ImageList, Message};
 use crate::services::Services;
-use blockpool_block::{BLOCK_BYTES, Image, ImageId, Store, Time};
-use pace::Pace;
-use round::{Round, Task};
-use std::time::Duration;
-
-/// Further images are not prewarmed, which keeps their list within one message.
-pub const MOST_IMAGES: usize = 1024;
-/// A round ends when a host has room for fewer primaries than fill this share of its memory. They then have about
-/// half of it, and the other half is left to the logs and to the copies that its guests read.
-const LEAST_ROOM: f64 = 0.375;
-/// Each of a disk's requests to the array puts prewarming off by this, up to a limit. So does each input that comes while guests
-/// wait for an image here. A boot or a heavy writer thus stops it, and an idle desktop only slows it.
-const PUT_OFF_BY: Duration = Duration::from_millis(30);
-const MOST_PUT_OFF: Duration = Duration::from_secs(2);
-/// Once its guests have fetched this many times its memory from other hosts, a host gives the room of what is still
-/// unread back to their copies. The first boots have ended by then, and the later ones need the same blocks again.
-const RELEASE_AFTER_MEMORIES: u64 = 2;
-/// The next round loads what has failed or been evicted, or has room by then.
-const BETWEEN_ROUNDS: Duration = Duration::from_secs(600);
-/// An image that hangs for this long is left out of the round, so that the others go on.
-const PATIENCE: Duration = Duration::from_secs(30);
-/// A turn looks at the blocks of this many pages, or passes over that many, so that it holds no request up.
-const TURN_OWN_PAGES: usize = 16;
-const TURN_PAGES: usize = 512;
-const BETWEEN_TURNS: Duration = Duration::from_millis(1);
-
-enum State {
-    /// There is no image.
-    Idle,
-    BetweenRounds {
-        until: Time,
-    },
-    Resting {
-        until: Time,
-    },
-    Waiting(Wait),
-}
-
-struct Wait {
-    image: Image,
-    since: Time,
-    /// Of its reads of the array. The others may only have queued behind the first.
-    least_delay: Option<Duration>,
-    what: Awaited,
-}
-
-#[derive(Clone, Copy)]
-enum Awaited {
-    Boot,
-    /// The task is repeated once the piece is here.
-    Piece(PageId, Task),
-    Blocks {
-        page: PageId,
-        mask: Mask,
-    },
-}
+use blockpool_block::{Store, Time};
+use boots::Boots;
+use content::Content;
+use quiet::{AFTER_HIT, AFTER_MISS};
 
 pub struct Prewarmer {
-    store: Store,
-    images: Vec<Image>,
-    round: Round,
-    state: State,
-    pace: Pace,
-    /// Guests have needed this host, so nothing begins before then.
-    quiet_from: Time,
-    /// If anything has been loaded since the last release: the count of fetched blocks at which the next is due.
-    release_at: Option<u64>,
+    boots: Boots,
+    content: Content,
+    loads_content: bool,
 }
 
 impl Prewarmer {
-    pub fn new(store: Store) -> Prewarmer {
-        let (images, pace, quiet_from, release_at) = Default::default();
-        Prewarmer { store, images, round: Round::new(&[], &[]), state: State::Idle, pace, quiet_from, release_at }
+    pub fn new(store: Store, loads_content: bool) -> Prewarmer {
+        Prewarmer { boots: Boots::new(store.clone()), content: Content::new(store), loads_content }
     }
 
     pub fn bytes(&self) -> usize {
-        self.round.bytes()
+        self.boots.bytes()
+    }
+
+    pub fn is_pulling_boots(&self) -> bool {
+        !self.boots.is_done()
     }
 
     /// How many images this host has done all that it can for. It is 0 during a round.
     pub fn finished_images(&self) -> usize {
-        if matches!(self.state, State::BetweenRounds { .. }) { self.images.len() } else { 0 }
+        if self.boots.is_done() { self.content.finished_images() } else { 0 }
     }
 
     /// When [`Prewarmer::advance`] has work, if no input comes before.
     pub fn due(&self) -> Option<Time> {
-        match &self.state {
-            State::Idle => None,
-            State::Resting { until } if self.round.unreleased().next().is_some() => Some(*until),
-            State::BetweenRounds { until } | State::Resting { until } => Some(self.quiet_from.max(*until)),
-            State::Waiting(wait) => Some(wait.since + PATIENCE),
+        self.boots.due().into_iter().chain(self.content.due().filter(|_| self.boots.is_done())).min()
+    }
+
+    pub fn handle_message(&mut self, now: Time, message: Message) {
+        match message {
+            Message::Images(list) => self.handle_images(now, &list),
+            Message::NewBoot { image, version } => self.boots.handle_new_boot(now, &image, version),
+            Message::Boot(pages) => self.boots.handle_boot(now, pages),
+            _ => debug_assert!(false, "the pool passes on only messages about prewarming"),
         }
     }
 
-    pub fn handle_images(&mut self, now: Time, mut images: Vec<Image>) {
-        images.truncate(MOST_IMAGES);
-        if images != self.images {
-            self.begin_round(now, images);
+    fn handle_images(&mut self, now: Time, list: &ImageList) {
+        self.boots.handle_images(now, list);
+        if self.loads_content {
+            self.content.handle_images(now, list);
         }
     }
 
-    /// A guest here needs the array, or another host.
+    /// A guest here has read an image.
+    pub fn note_read(&mut self, now: Time, is_miss: bool) {
+        self.boots.quiet.put_off(now, if is_miss { AFTER_MISS } else { AFTER_HIT });
+    }
+
+    /// A guest on another host needs this one to get an image's blocks.
+    pub fn note_miss_elsewhere(&mut self, now: Time) {
+        self.boots.quiet.put_off(now, AFTER_MISS);
+    }
+
+    /// A disk here needs the array.
     pub fn stand_aside(&mut self, now: Time) {
-        self.pace.note_guest(now);
-        self.quiet_from = (self.quiet_from.max(now) + PUT_OFF_BY).min(now + MOST_PUT_OFF);
+        self.boots.quiet.put_off(now, AFTER_MISS);
+        self.content.stand_aside(now);
     }
 
     /// This host may have become the home of other pages.
     pub fn handle_new_placement(&mut self, now: Time) {
-        if !self.images.is_empty() {
-            self.begin_round(now, self.images.clone());
-        }
-    }
-
-    pub fn handle_boot(&mut self, now: Time, id: ImageId, mut pages: Vec<(u64, Mask)>) {
-        if let State::Waiting(Wait { image, what: Awaited::Boot, .. }) = &self.state
-            && image.id == id
-        {
-            pages.truncate(MAX_BOOT_PAGES);
-            self.round.add_boot(image.clone(), pages);
-            self.state = State::Resting { until: now };
-        }
-    }
-
-    fn begin_round(&mut self, now: Time, images: Vec<Image>) {
-        let is_gone = |old: &&Image| images.iter().all(|image| image.id != old.id);
-        let gone = self.images.iter().chain(self.round.unreleased()).filter(is_gone).take(MOST_IMAGES);
-        self.round = Round::new(&images, &Vec::from_iter(gone.cloned()));
-        // A new image must not be released for what guests have fetched before it came.
-        self.release_at.take_if(|_| images != self.images);
-        self.images = images;
-        if matches!(self.state, State::Idle | State::BetweenRounds { .. } | State::Waiting(_)) {
-            self.state = State::Resting { until: now };
-        }
+        self.boots.handle_new_placement(now);
+        self.content.handle_new_placement(now);
     }
 
     /// Call after each input.
     pub fn advance(&mut self, services: &mut Services, images: &mut Images) {
-        let now = services.io.now();
-        let own_page = match self.state {
-            State::Idle => return,
-            State::Waiting(Wait { what: Awaited::Blocks { page, .. }, .. }) => Some(page),
-            _ => None,
-        };
-        if images.is_busy_beside(own_page) {
-            self.stand_aside(now);
+        self.boots.advance(services, images);
+        if self.boots.is_done() {
+            self.content.advance(services, images);
         }
-        if let Some(rest) = self.end_wait(services, images) {
-            self.state = State::Resting { until: now + rest };
-        }
-        let fetched = services.io.stats.blocks_from_remote + services.io.stats.blocks_prefetched_from_hosts;
-        if own_page.is_some() {
-            let memory_blocks = (self.store.capacity_bytes() / BLOCK_BYTES) as u64;
-            self.release_at.get_or_insert(fetched + RELEASE_AFTER_MEMORIES * memory_blocks);
-        }
-        if self.release_at.take_if(|count| *count <= fetched).is_some() {
-            (self.round, self.state) = (Round::new(&[], &self.images), State::Resting { until: now });
-        }
-        if self.due().is_some_and(|due| due <= now) {
-            if matches!(self.state, State::BetweenRounds { .. }) {
-                self.begin_round(now, self.images.clone());
-            }
-            self.state = self.take_turn(services, images);
-        }
-    }
-
-    /// If a wait has just ended: how long to rest.
-    fn end_wait(&mut self, services: &mut Services, images: &Images) -> Option<Duration> {
-        let State::Waiting(Wait { image, since, least_delay, what }) = &mut self.state else { return None };
-        *least_delay = images.array_reads().queue_delay_since(*since).into_iter().chain(*least_delay).min();
-        let is_pending = match *what {
-            Awaited::Boot => true,
-            Awaited::Piece(page, _) => images.awaits_piece(page),
-            Awaited::Blocks { page, .. } => images.is_loading(page),
-        };
-        if is_pending && services.io.now() < *since + PATIENCE {
-            return None;
-        }
-        let (ops, has_failed) = match *what {
-            Awaited::Boot => (0, false),
-            Awaited::Piece(page, _) if images.listing(image, page) == Listing::Unread => (1, true),
-            Awaited::Piece(_, task) => {
-                self.round.repeat(image.clone(), task);
-                (1, false)
-            }
-            Awaited::Blocks { page, mask } => {
-                let loaded = mask & !images.lacking(page, mask);
-                services.io.stats.blocks_prewarmed += u64::from(loaded.count_ones());
-                (by_window(mask).count() as u32, loaded == 0)
-            }
-        };
-        if has_failed {
-            self.round.skip_image(image.id);
-        }
-        let hosts = services.members.homes().len();
-        Some(least_delay.map_or(Duration::ZERO, |delay| self.pace.rest_after(services.io.now(), ops, delay, hosts)))
-    }
-
-    /// Goes through tasks until one has to be waited for.
-    fn take_turn(&mut self, services: &mut Services, images: &mut Images) -> State {
-        let (now, mut own_pages) = (services.io.now(), 0);
-        for _ in 0..TURN_PAGES {
-            let next = self.round.next();
-            let Some((image, task)) = next.filter(|(_, task)| matches!(task, Task::Release { .. }) || self.has_room())
-            else {
-                self.round = Round::new(&[], &[]);
-                return if self.images.is_empty() {
-                    State::Idle
-                } else {
-                    State::BetweenRounds { until: now + BETWEEN_ROUNDS }
-                };
-            };
-            let (Task::Release { page: number } | Task::Piece { page: number } | Task::Blocks { page: number, .. }) =
-                task
-            else {
-                services.io.send(services.members.keeper_of(image.id), Message::AskBoot { image: image.clone() });
-                return State::Waiting(Wait { image, since: now, least_delay: None, what: Awaited::Boot });
-            };
-            // A host that is passed by for a while keeps its pages here.
-            let page = PageId { image: image.id, number };
-            if services.members.directory().owner(page.key()) != services.io.me() {
-                continue;
-            }
-            if let Some(what) = self.begin(services, images, &image, page, task) {
-                let has_ended = !images.awaits_piece(page) && !images.is_loading(page);
-                if !has_ended {
-                    return State::Waiting(Wait { image, since: now, least_delay: None, what });
-                }
-            }
-            own_pages += usize::from(images.maps().has_piece(page));
-            if own_pages == TURN_OWN_PAGES {
-                break;
-            }
-        }
-        State::Resting { until: now + BETWEEN_TURNS }
-    }
-
-    fn begin(
-        &mut self,
-        services: &mut Services,
-        images: &mut Images,
-        image: &Image,
-        page: PageId,
-        task: Task,
-    ) -> Option<Awaited> {
-        match (task, images.listing(image, page)) {
-            (Task::Release { .. }, _) => images.release(page),
-            (Task::Piece { .. }, _) if images.maps().is_half_full() => self.round.skip_pieces(),
-            (_, Listing::Unread) => {
-                images.load_piece(services, image, page);
-                return Some(Awaited::Piece(page, task));
-            }
-            (Task::Blocks { mask, .. }, Listing::Here) => {
-                let mask = images.lacking(page, mask & page.extent(image));
-                images.preload(services, image, page, mask, Need::Soon);
-                return Some(Awaited::Blocks { page, mask });
-            }
-            _ => {}
-        }
-        None
-    }
-
-    fn has_room(&self) -> bool {
-        (self.store.room_blocks() * BLOCK_BYTES) as f64 > self.store.capacity_bytes() as f64 * LEAST_ROOM
     }
 }

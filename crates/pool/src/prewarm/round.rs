@@ -1,7 +1,6 @@
-//! The order of one round of prewarming: every image's boot, then every index, and then all content.
+//! The order of one round over the images: every index, and then all content.
 
 use crate::index::Layout;
-use crate::page::Mask;
 use blockpool_block::{Image, ImageId};
 use std::collections::VecDeque;
 
@@ -11,14 +10,11 @@ pub enum Task {
     Release {
         page: u64,
     },
-    /// Ask the keeper which of this host's blocks the image's boot reads.
-    AskBoot,
     Piece {
         page: u64,
     },
     Blocks {
         page: u64,
-        mask: Mask,
     },
 }
 
@@ -43,8 +39,6 @@ pub struct Round {
     /// Comes before all else.
     repeated: Option<(Image, Task)>,
     to_release: Pass,
-    boot: Option<(Image, VecDeque<(u64, Mask)>)>,
-    unasked: Vec<Image>,
     pieces: Pass,
     content: Pass,
 }
@@ -52,34 +46,18 @@ pub struct Round {
 impl Round {
     pub fn new(images: &[Image], to_release: &[Image]) -> Round {
         let [to_release, pieces, content] = [to_release, images, images].map(Pass::over);
-        Round { repeated: None, to_release, boot: None, unasked: images.into(), pieces, content }
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.boot.as_ref().map_or(0, |(_, pages)| pages.capacity() * size_of::<(u64, Mask)>())
+        Round { repeated: None, to_release, pieces, content }
     }
 
     pub fn next(&mut self) -> Option<(Image, Task)> {
         (self.repeated.take())
             .or_else(|| self.to_release.next(|page| Task::Release { page }))
-            .or_else(|| self.next_of_boot())
-            .or_else(|| Some((self.unasked.pop()?, Task::AskBoot)))
             .or_else(|| self.pieces.next(|page| Task::Piece { page }))
-            .or_else(|| self.content.next(|page| Task::Blocks { page, mask: Mask::MAX }))
-    }
-
-    fn next_of_boot(&mut self) -> Option<(Image, Task)> {
-        self.boot.take_if(|(_, pages)| pages.is_empty());
-        let (image, pages) = self.boot.as_mut()?;
-        pages.pop_front().map(|(page, mask)| (image.clone(), Task::Blocks { page, mask }))
+            .or_else(|| self.content.next(|page| Task::Blocks { page }))
     }
 
     pub fn repeat(&mut self, image: Image, task: Task) {
         self.repeated = Some((image, task));
-    }
-
-    pub fn add_boot(&mut self, image: Image, pages: Vec<(u64, Mask)>) {
-        self.boot = Some((image, pages.into()));
     }
 
     /// The images that have not been released to their ends.
@@ -92,7 +70,6 @@ impl Round {
     }
 
     pub fn skip_image(&mut self, id: ImageId) {
-        self.boot.take_if(|(image, _)| image.id == id);
         [&mut self.pieces, &mut self.content].into_iter().for_each(|pass| pass.0.retain(|(image, _)| image.id != id));
     }
 }

@@ -197,6 +197,8 @@ pub struct Site<A> {
     pub array: Array,
     /// Writes to the array wait until then. Heads can still be changed.
     pub writes_hang_until: Nanos,
+    /// The setting `host.prewarm` of the hosts that start from now on.
+    pub prewarms: bool,
     random: Random,
     counts: Counts,
     events: Queue<Event<A>>,
@@ -240,6 +242,7 @@ impl<A> Site<A> {
                 .collect(),
             array,
             writes_hang_until: 0,
+            prewarms: false,
             random,
             counts: Counts::default(),
             events: Queue::new(),
@@ -466,7 +469,7 @@ impl<A> Site<A> {
             // The daemon keeps this share for its own buffers.
             memory_bytes: self.setup.memory_bytes - self.setup.memory_bytes / 32,
             sharing: true,
-            prewarm: true,
+            prewarm: self.prewarms,
             seed: self.random.next_u64(),
             time_of_day: Duration::from_nanos(self.now + 100 * SECOND),
             log_interval: blockpool_disk::USUAL_LOG_INTERVAL,

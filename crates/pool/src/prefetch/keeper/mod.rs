@@ -1,19 +1,21 @@
 //! The traces of the images whose *keeper* this host is. Each image has one in each cell, placed like a page's home.
 //!
 //! The keeper collects a few desktops' `boots`, and holds them in `storage` on the array. It tells each reader's host
-//! the next stretch of the trace, and has the homes load what lies further ahead.
+//! the next stretch of the trace, and has the homes load what lies further ahead. It tells all hosts which pages to keep resident.
 
 mod boots;
+mod resident;
 mod storage;
 
 use crate::boot_trace::{MAX_STEPS, Step, by_page};
 use crate::io::Io;
 use crate::members::Members;
-use crate::message::{AskTrace, MAX_BOOT_PAGES, MAX_STRETCH_STEPS, Message, NEAR_STEPS, Report, Stretch};
+use crate::message::{AskTrace, MAX_STRETCH_STEPS, Message, NEAR_STEPS, Report, Stretch};
 use crate::page::Mask;
-use blockpool_block::{ArrayResult, BLOCK_BYTES, Image, ImageId, Incarnation, Map, Set, Time};
+use blockpool_block::{ArrayResult, BLOCK_BYTES, Image, ImageId, Incarnation, Set, Time};
 use boots::Boots;
-use std::collections::{BTreeMap, BTreeSet};
+use resident::ResidentPages;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use storage::Storage;
 
@@ -34,6 +36,8 @@ const PRELOAD_LASTS: Duration = Duration::from_secs(60);
 /// The trace is loaded in batches of this many steps, in each of which a page is loaded in one go.
 const PRELOAD_BATCH_STEPS: usize = 256;
 const PRELOAD_MESSAGE_PAGES: usize = 4096;
+/// An image that had no trace this long ago may have got one from a command, or from another cell.
+const NO_TRACE_LASTS: Duration = Duration::from_secs(10);
 
 struct Kept {
     image: Image,
@@ -45,8 +49,10 @@ struct Kept {
     last_used: Time,
     /// The whole trace is to be loaded, once it has been read from the array.
     wants_warming: bool,
-    /// The homes that are to be told their pages of the trace then.
-    boot_askers: BTreeSet<Incarnation>,
+    /// The hosts that are to be told its pages then, with the versions that they have.
+    boot_askers: BTreeMap<Incarnation, u64>,
+    /// Those of the trace as it was read, or as it last came to rest.
+    resident: ResidentPages,
 }
 
 pub struct Keeper {
@@ -119,9 +125,9 @@ impl Keeper {
         self.make_way();
     }
 
-    pub fn handle_ask_boot(&mut self, io: &mut Io, members: &Members, from: Incarnation, image: &Image) {
+    pub fn handle_ask_boot(&mut self, io: &mut Io, members: &Members, from: Incarnation, image: &Image, version: u64) {
         let kept = self.open(io, image);
-        kept.boot_askers.insert(from);
+        kept.boot_askers.insert(from, version);
         kept.warm_if_wanted(io, members);
         self.make_way();
     }
@@ -130,21 +136,31 @@ impl Keeper {
         let Some(kept) = self.images.values_mut().find(|kept| kept.storage.awaits(tag)) else { return };
         if let Some(saved) = kept.storage.handle_array(io, result) {
             kept.boots.restore(io.now(), saved);
+            kept.resident.update(kept.image.id, kept.boots.trace());
         }
         kept.warm_if_wanted(io, members);
         self.make_way();
     }
 
-    pub fn tick(&mut self, io: &mut Io) {
+    pub fn tick(&mut self, io: &mut Io, members: &Members) {
         let now = io.now();
         for kept in self.images.values_mut().filter(|kept| kept.storage.is_save_due(now)) {
             kept.boots.merge(now);
             kept.storage.save(io, kept.boots.boots());
         }
+        for kept in self.images.values_mut() {
+            if kept.storage.poll_settled(now) && kept.resident.update(kept.image.id, kept.boots.trace()) {
+                kept.announce(io, members);
+            }
+        }
         self.make_way();
     }
 
     fn open(&mut self, io: &mut Io, image: &Image) -> &mut Kept {
+        let may_have_one = |kept: &Kept| io.now().since(kept.last_used) > NO_TRACE_LASTS && !kept.storage.is_busy();
+        if self.images.get(&image.id).is_some_and(|kept| kept.boots.boots().is_empty() && may_have_one(kept)) {
+            self.images.remove(&image.id);
+        }
         let kept = self.images.entry(image.id).or_insert_with(|| Kept {
             image: image.clone(),
             boots: Boots::new((self.memory_bytes / MEMORY_SHARE / STEP_BYTES).min(MAX_STEPS)),
@@ -153,7 +169,8 @@ impl Keeper {
             last_followed: io.now(),
             last_used: io.now(),
             wants_warming: false,
-            boot_askers: BTreeSet::new(),
+            boot_askers: BTreeMap::new(),
+            resident: ResidentPages::default(),
         });
         // An image may have been given an index since.
         (kept.image, kept.last_used) = (image.clone(), io.now());
@@ -171,7 +188,7 @@ impl Keeper {
 
 impl Kept {
     fn bytes(&self) -> usize {
-        IMAGE_BYTES + self.boots.bytes()
+        IMAGE_BYTES + self.boots.bytes() + self.resident.bytes()
     }
 
     fn preload_ahead(&mut self, io: &mut Io, members: &Members, place: usize, most_steps: usize, most_blocks: usize) {
@@ -195,25 +212,19 @@ impl Kept {
         }
         if std::mem::take(&mut self.wants_warming) {
             preload(io, members, &self.image, self.boots.trace());
+            if self.resident.version() != 0 {
+                self.announce(io, members);
+            }
         }
-        for home in std::mem::take(&mut self.boot_askers) {
-            io.send(home, Message::Boot { image: self.image.id, pages: self.pages_of(members, home) });
+        for (host, version) in std::mem::take(&mut self.boot_askers) {
+            io.send(host, Message::Boot(self.resident.answer(self.image.id, version)));
         }
     }
 
-    /// Each of this home's pages that the trace has, once.
-    fn pages_of(&self, members: &Members, home: Incarnation) -> Vec<(u64, Mask)> {
-        let (mut pages, mut places) = (Vec::new(), Map::default());
-        let steps = self.boots.trace().iter().map(|step| step.place(self.image.id));
-        for (page, mask) in steps.filter(|(page, _)| members.directory().owner(page.key()) == home) {
-            let place = *places.entry(page.number).or_insert(pages.len());
-            match pages.get_mut(place) {
-                Some((_, all)) => *all |= mask,
-                None => pages.push((page.number, mask)),
-            }
+    fn announce(&self, io: &mut Io, members: &Members) {
+        for host in members.homes() {
+            io.send(*host, Message::NewBoot { image: self.image.clone(), version: self.resident.version() });
         }
-        pages.truncate(MAX_BOOT_PAGES);
-        pages
     }
 }
 

@@ -38,6 +38,8 @@ pub struct Storage {
     generation: u64,
     /// When the first and the latest of the unsaved changes were made.
     unsaved: Option<(Time, Time)>,
+    /// When the latest change was made, if it has been saved and [`Storage::poll_settled`] has yet to say so.
+    settling: Option<Time>,
     interval: Duration,
     not_before: Time,
 }
@@ -52,6 +54,7 @@ impl Storage {
             headers,
             generation,
             unsaved,
+            settling: None,
             interval: FIRST_INTERVAL,
             not_before,
         };
@@ -65,12 +68,25 @@ impl Storage {
         matches!(self.state, State::ReadingHeader { .. } | State::ReadingBody)
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.tag.is_some()
+    }
+
     pub fn awaits(&self, tag: u64) -> bool {
         self.tag == Some(tag)
     }
 
-    /// Whether a save will become due by the mere passing of time.
+    /// Whether anything will become due by the mere passing of time.
     pub fn needs_tick(&self) -> bool {
+        self.awaits_save() || self.settling.is_some()
+    }
+
+    /// Is true once, when all changes have been handed to a save and no more have come for a while.
+    pub fn poll_settled(&mut self, now: Time) -> bool {
+        self.settling.take_if(|latest| now.since(*latest) >= SETTLE).is_some() && self.unsaved.is_none()
+    }
+
+    fn awaits_save(&self) -> bool {
         self.unsaved.is_some() && matches!(self.state, State::Idle)
     }
 
@@ -85,11 +101,12 @@ impl Storage {
             let has_settled = now.since(latest) >= SETTLE;
             now.since(first) >= if has_settled { self.interval / SETTLED_SHARE } else { self.interval }
         };
-        self.needs_tick() && self.unsaved.is_some_and(is_due)
+        self.awaits_save() && self.unsaved.is_some_and(is_due)
     }
 
     pub fn save(&mut self, io: &mut Io, boots: &[Boot]) {
         self.interval = LONGEST_INTERVAL.min(2 * self.interval);
+        self.settling = self.unsaved.map(|(_, latest)| latest);
         let generation = self.generation + 1;
         let blocks = Block::split(&boot_trace::encode(self.image, generation, boots));
         let op = ArrayOp::SaveTrace { image: self.image, start: boot_trace::slot_start(generation), blocks };

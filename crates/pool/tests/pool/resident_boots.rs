@@ -1,0 +1,217 @@
+//! Idle hosts pull every image's boot, and keep it.
+
+use super::*;
+use blockpool_pool::boot_trace::{self, Boot, Step};
+use blockpool_pool::{ImageList, Message};
+use std::cell::Cell;
+use std::rc::Rc;
+
+const PAGES: u64 = 240;
+const BOOT_BLOCKS: u64 = PAGES * 8;
+const HOSTS: usize = 4;
+
+/// Two reads in each page, and no page near the one before.
+fn boot_from(first: BlockAddr) -> Vec<BlockAddr> {
+    (0..PAGES).map(|step| first + step * 77 % PAGES * 128).flat_map(|addr| [addr, addr + 8]).collect()
+}
+
+impl Cluster {
+    /// Its hosts have `host.prewarm` off.
+    fn without_prewarming(hosts: usize, memory_blocks: usize) -> Cluster {
+        let mut cluster = Cluster::new(hosts, memory_blocks);
+        cluster.bed.prewarm = false;
+        cluster.bed.restart();
+        cluster.bed.run_for(2 * SECOND);
+        cluster
+    }
+
+    /// As a command does that borrows a trace.
+    fn save_trace(&mut self, id: u64, addresses: &[BlockAddr]) {
+        let steps = addresses.iter().flat_map(|addr| Step::of(*addr..addr + 4)).collect();
+        let slot = boot_trace::encode(VolumeId(id), 0, &[Boot { reader: 0, steps, is_complete: true }]);
+        let places = (boot_trace::slot_start(0)..).map(|addr| (Volume::boot_trace(VolumeId(id)).id, addr));
+        self.bed.array.traces.extend(places.zip(Block::split(&slot)));
+    }
+
+    fn list(&mut self, with_clones: &[u64], without_clones: &[u64], time: Duration) {
+        let [with_clones, without_clones] =
+            [with_clones, without_clones].map(|ids| ids.iter().map(|id| image(*id)).collect());
+        self.bed.call(0, |pool, now| pool.handle_images(now, ImageList { with_clones, without_clones }));
+        self.bed.run_for(time);
+    }
+
+    /// For each read, whether the host could answer it at once.
+    fn hits(&self, host: usize, id: u64, addresses: &[BlockAddr]) -> Vec<bool> {
+        let peek = |addr| self.bed.hosts[host].pool.peek(ImageId(id), addr);
+        let is_here = |addr| peek(addr).inspect(|block| assert_eq!(Some(block), content(id, addr).as_ref())).is_some();
+        addresses.iter().map(|addr| (*addr..addr + 4).all(is_here)).collect()
+    }
+
+    fn percent_on(&self, host: usize, id: u64, addresses: &[BlockAddr]) -> usize {
+        self.hits(host, id, addresses).into_iter().filter(|hit| *hit).count() * 100 / addresses.len()
+    }
+
+    fn assert_on_all_hosts(&self, id: u64, addresses: &[BlockAddr]) {
+        (0..self.bed.hosts.len()).for_each(|host| assert_eq!(self.percent_on(host, id, addresses), 100, "host {host}"));
+    }
+}
+
+/// Images 0 and 2 have traces.
+fn with_two_boots(memory_blocks: usize) -> (Cluster, Vec<BlockAddr>) {
+    let (mut cluster, boot) = (Cluster::without_prewarming(HOSTS, memory_blocks), boot_from(0));
+    [0, 2].into_iter().for_each(|id| cluster.save_trace(id, &boot));
+    (cluster, boot)
+}
+
+#[test]
+fn after_a_restart_no_block_moves_while_desktops_boot() {
+    let (mut cluster, boot) = with_two_boots(1 << 14);
+    cluster.list(&[0], &[2], 5 * SECOND);
+    let before = (cluster.bed.blocks_sent, cluster.bed.array.ops);
+    for (host, id) in (0..HOSTS).zip([0, 2].into_iter().cycle()) {
+        cluster.booted = image(id);
+        assert_eq!(cluster.boot(host, host as u64, &boot), 0);
+    }
+    cluster.bed.run_for(3600 * SECOND);
+    assert_eq!((cluster.bed.blocks_sent, cluster.bed.array.ops), before);
+}
+
+#[test]
+fn a_new_trace_reaches_every_host_and_what_it_has_dropped_makes_way() {
+    let (mut cluster, [old, new]) = (Cluster::without_prewarming(HOSTS, 1 << 14), [0, 64].map(boot_from));
+    for boot in [old, new] {
+        cluster.boot(0, 1, &boot);
+        cluster.bed.run_for(150 * SECOND);
+        // A boot replaces the one before once it is complete, which the keeper sees when the next begins.
+        cluster.boot(0, 1, &boot);
+        cluster.bed.run_for(150 * SECOND);
+        cluster.assert_on_all_hosts(0, &boot);
+        assert_eq!(cluster.sum(|stats| stats.resident_bytes), HOSTS as u64 * BOOT_BLOCKS * BLOCK_BYTES as u64);
+    }
+}
+
+#[test]
+fn a_new_version_with_a_borrowed_trace_moves_no_content_that_the_hosts_have() {
+    let (mut cluster, boot) = (Cluster::without_prewarming(HOSTS, 1 << 14), boot_from(0));
+    cluster.save_trace(0, &boot_from(SHIFT));
+    cluster.list(&[0], &[], 5 * SECOND);
+    let before = (cluster.bed.blocks_sent, cluster.bed.array.blocks_read);
+    cluster.save_trace(1, &boot);
+    cluster.bed.call(2, |pool, now| pool.warm(now, &image(1)));
+    cluster.bed.run_for(5 * SECOND);
+    cluster.assert_on_all_hosts(1, &boot);
+    assert_eq!((cluster.bed.blocks_sent, cluster.bed.array.blocks_read), before);
+}
+
+#[test]
+fn a_trace_that_was_borrowed_from_other_content_or_forged_spoils_no_read() {
+    let (mut cluster, boot) = (Cluster::without_prewarming(HOSTS, 1 << 14), boot_from(0));
+    cluster.save_trace(0, &boot);
+    cluster.save_trace(2, &[&boot[..], &[1 << 24, 1 << 40, 1 << 52]].concat());
+    cluster.list(&[0, 2], &[], 5 * SECOND);
+    cluster.assert_on_all_hosts(2, &boot);
+    assert!(!cluster.bed.hosts.iter().any(|host| host.pool.stats().is_pulling_boots));
+}
+
+#[test]
+fn boots_outlast_scans_and_desktops_own_blocks() {
+    let (mut cluster, boot) = with_two_boots(6000);
+    cluster.list(&[0, 2], &[], 5 * SECOND);
+    cluster.bed.tamper = Box::new(|_, _, message| !matches!(message, Message::Boot(_) | Message::NewBoot { .. }));
+    cluster.keep(1, 0..30_000);
+    cluster.read(1, 0, 1 << 15..1 << 17);
+    [0, 2].into_iter().for_each(|id| cluster.assert_on_all_hosts(id, &boot));
+    assert!(cluster.bed.hosts.iter().all(|host| host.store.used_bytes() <= host.store.capacity_bytes()));
+}
+
+#[test]
+fn boots_give_way_to_dirty_data_evenly_and_come_back_when_it_has_gone() {
+    let (mut cluster, boot) = with_two_boots(6000);
+    cluster.list(&[0, 2], &[], 5 * SECOND);
+    let store = cluster.bed.hosts[1].store.clone();
+    let pins = Vec::from_iter(own_blocks(0..3000).into_iter().map(|block| store.pin(block)));
+    assert!(store.used_bytes() <= store.capacity_bytes());
+    let shares = [0, 2].map(|id| cluster.percent_on(1, id, &boot));
+    assert!(shares.iter().all(|share| (45..75).contains(share)), "{shares:?}");
+    cluster.bed.run_for(30 * SECOND);
+    drop(pins);
+    cluster.bed.run_for(10 * SECOND);
+    [0, 2].into_iter().for_each(|id| cluster.assert_on_all_hosts(id, &boot));
+}
+
+#[test]
+fn of_boots_that_do_not_fit_the_same_part_stays_spread_over_each() {
+    let (mut cluster, boot) = with_two_boots(3600);
+    cluster.list(&[0, 2], &[], 5 * SECOND);
+    let hits = [0, 2].map(|id| cluster.hits(1, id, &boot));
+    for quarter in hits.iter().flat_map(|hits| hits.chunks(boot.len() / 4)) {
+        let percent = quarter.iter().filter(|hit| **hit).count() * 100 / quarter.len();
+        assert!((45..90).contains(&percent), "{percent}");
+    }
+    let before = (cluster.bed.blocks_sent, cluster.bed.array.ops);
+    cluster.bed.run_for(3600 * SECOND);
+    assert_eq!(cluster.bed.array.ops, before.1);
+    assert!(cluster.bed.blocks_sent - before.0 < BOOT_BLOCKS / 4, "{}", cluster.bed.blocks_sent - before.0);
+}
+
+#[test]
+fn an_image_without_clones_gets_only_the_room_that_is_left_and_a_deleted_one_none() {
+    let (mut cluster, boot) = with_two_boots(3600);
+    cluster.list(&[2], &[0], 5 * SECOND);
+    cluster.assert_on_all_hosts(2, &boot);
+    assert!(cluster.percent_on(1, 0, &boot) < 10);
+    cluster.list(&[0], &[2], 5 * SECOND);
+    cluster.assert_on_all_hosts(0, &boot);
+    cluster.list(&[], &[], 5 * SECOND);
+    assert_eq!(cluster.sum(|stats| stats.resident_bytes), 0);
+    assert!(cluster.bed.hosts.iter().all(|host| host.pool.poll_timeout().is_none()));
+}
+
+#[test]
+fn hosts_that_start_together_read_a_boot_once_and_leave_the_array_without_a_long_queue() {
+    let (mut cluster, boot) = (Cluster::without_prewarming(64, 1 << 13), boot_from(0));
+    cluster.save_trace(0, &boot);
+    cluster.bed.array.op_time = Duration::from_micros(500);
+    // How many asks for blocks each host has been sent, and not answered.
+    let (mut open, most) = ([0; 64], Rc::new(Cell::new(0)));
+    let noted = most.clone();
+    cluster.bed.tamper = Box::new(move |from, to, message| {
+        match message {
+            Message::AskFingerprints { .. } => open[to] += 1,
+            Message::Fingerprints(_) => open[from] -= 1,
+            _ => {}
+        }
+        noted.set(noted.get().max(open[to]));
+        true
+    });
+    cluster.list(&[0], &[], 10 * SECOND);
+    cluster.assert_on_all_hosts(0, &boot);
+    assert_eq!(cluster.image_ops(), PAGES);
+    assert!(most.get() < 64 * 32 / 4, "{}", most.get());
+}
+
+#[test]
+fn a_host_pulls_nothing_while_its_guest_boots() {
+    let (mut cluster, boot) = with_two_boots(1 << 15);
+    cluster.boot(0, 1, &scattered(1 << 17, 10));
+    cluster.list(&[2], &[], Duration::ZERO);
+    cluster.boot(0, 1, &scattered(1 << 17, 2000));
+    assert_eq!(cluster.bed.hosts[0].pool.stats().resident_bytes, 0);
+    cluster.bed.run_for(10 * SECOND);
+    cluster.assert_on_all_hosts(2, &boot);
+}
+
+#[test]
+fn lost_messages_an_outage_and_an_image_that_cannot_be_read_only_postpone_the_others() {
+    let (mut cluster, boot) = with_two_boots(1 << 14);
+    cluster.bed.array.content =
+        Box::new(|volume, addr| content(volume.parse().unwrap(), addr).filter(|_| volume != "0"));
+    let (until, mut loss) = (cluster.bed.now + 100 * SECOND, Random::new(1));
+    cluster.bed.hosts.iter_mut().for_each(|host| host.without_array_until = until);
+    cluster.list(&[0, 2], &[], Duration::ZERO);
+    cluster.bed.tamper = Box::new(move |_, _, _| loss.below(10) > 0);
+    cluster.bed.run_for(200 * SECOND);
+    cluster.bed.tamper = Box::new(|_, _, _| true);
+    cluster.bed.run_for(700 * SECOND);
+    cluster.assert_on_all_hosts(2, &boot);
+}
