@@ -37,7 +37,10 @@ pub fn write(init: Init) -> Result<()> {
     let setup = Setup { seed, conditions, programs, index: init.index, settings: init.settings, ..usual };
     setup.check()?;
     ensure!(!conditions.links.are_shaped(), "separate machines have links of their own; shape those instead");
-    ensure!(conditions.busy_guests.is_none(), "--busy-guests is only for `blockpool-lab run`");
+    ensure!(
+        conditions.busy_guests.is_none() && conditions.day_writes.is_none(),
+        "--busy-guests and --day-writes are only for `blockpool-lab run`"
+    );
     let failure_domains = init.failure_domains.unwrap_or(hosts_on.len());
     let description = Description { setup, array_on, etcd_on, hosts_on, first_port, ledger_port, failure_domains };
     description.desktops()?;

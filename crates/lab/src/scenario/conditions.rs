@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +66,9 @@ pub struct Conditions {
     #[arg(long, value_name = "COUNT")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub earlier_desktops: Option<usize>,
+    /// After the earlier storm each of its desktops writes so much, which competes with the boots for the hosts' memory
+    #[arg(long, value_name = "BYTES", value_parser = day_bytes)]
+    pub day_writes: Option<u64>,
     /// The hosts of a storm prewarm, as installed ones do
     #[arg(long)]
     pub prewarm: bool,
@@ -93,6 +97,11 @@ pub struct Conditions {
     pub reads_only: bool,
 }
 
+fn day_bytes(text: &str) -> Result<u64, String> {
+    let ByteSize(bytes) = text.parse()?;
+    if (1..=content::IMAGE_BYTES).contains(&bytes) { Ok(bytes) } else { Err("it must fit a disk of 40 GiB".into()) }
+}
+
 impl Conditions {
     /// The seed carries what kind of content there is, to the array and to the desktops.
     pub fn mark(&self, seed: u64) -> u64 {
@@ -111,10 +120,13 @@ impl Conditions {
         let through = self.through.and_then(|it| Some(format!("--through {}", it.to_possible_value()?.get_name())));
         let switches = switches.into_iter().filter(|(_, is_on)| *is_on).map(|(name, _)| name.to_owned());
         let notice = self.notice.map(|notice| format!("--notice {notice:?}"));
+        let day = self.day_writes.map(|bytes| format!("--day-writes {bytes}"));
         let counts = [("--host-cores", self.host_cores), ("--busy-guests", self.busy_guests)];
         let counts = counts.into_iter().filter_map(|(name, count)| Some(format!("{name} {}", count?)));
-        Vec::from_iter(through.into_iter().chain(switches).chain(notice).chain(self.links.options()).chain(counts))
-            .join(" ")
+        Vec::from_iter(
+            through.into_iter().chain(switches).chain(day).chain(notice).chain(self.links.options()).chain(counts),
+        )
+        .join(" ")
     }
 
     pub fn hosts_prewarm(&self) -> bool {

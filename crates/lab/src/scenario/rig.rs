@@ -69,6 +69,7 @@ impl Setup {
         ensure!(self.scenario.is_storm() || !prewarm && notice.is_none(), "--prewarm and --notice are only for storms");
         ensure!(self.scenario.is_storm() || start == Start::Cold && !vary, "--start and --vary are only for storms");
         ensure!(self.against != Rival::Array || start == Start::Cold, "the bare array always starts cold");
+        ensure!(start.has_earlier_storm() || self.conditions.day_writes.is_none(), "this start has no day before it");
         let has_own_guests = self.scenario == Scenario::WarmBoots && self.against != Rival::Array;
         ensure!(has_own_guests || self.conditions.through.is_none(), "--through is only for `warm-boots` with hosts");
         ensure!(

@@ -122,7 +122,11 @@ pub(super) fn play_storm<T: Send>(
     let mut read_by_earlier_storm = (start == Start::Overnight).then(ArrayReads::default);
     if let Some(desktops) = earlier_storm(setup) {
         rig.create_disks(&desktops)?;
-        rig.play("the earlier storm", desktops, Then::Drain)?;
+        rig.play("the earlier storm", desktops.clone(), Then::Drain)?;
+        if let Some(bytes) = setup.conditions.day_writes {
+            let work = |desktop| Assignment { load: Load::Fill { bytes }, ..desktop };
+            rig.play("the day's writes", desktops.into_iter().map(work).collect(), Then::Drain)?;
+        }
         rig.volumes.drain_until_clean()?;
         read_by_earlier_storm = Some(ArrayReads::so_far(rig.lab)?);
     }
