@@ -63,6 +63,11 @@ So a taker may also go on from the base, with no seal. The watch and the notice 
 **S16. Spare copies.** A peer may write its whole log to files of its own at any time, without a seal. Such a copy needs no other file, and stands in for no holder.
 A reopen lays a whole copy over the folder's end if the copy is of the head's epoch and has a later write than the end. Of several, it takes the one that reaches furthest.
 
+**S17. Hits.** Another thread may answer a read from the owner's **publication**: blocks by address, a version, and the end of the lease. The owner publishes only while S2 lets it answer,
+only what the disk has at that moment, and only to connections that may read. A commit takes its blocks out and then raises the version, before anything else can show the write.
+A seal, a reset or a revert first ends the publication, and the next begins empty. A connection that is closed loses its access first.
+The thread notes the version, takes the blocks, and answers only if the version is the same and the lease holds by a time from after the read came. Where the clock may stop, nothing is published.
+
 ## Attachments
 
 No NBD traffic changes who may write. Only commands do.
