@@ -23,7 +23,7 @@ class Lab:
         self.should_run = set()  # hosts whose end would be a crash of their own
         self._starting = {}
 
-    def up(self, hosts, memory_mib, iops, etcd_members, settings, latency_ms, racks, prewarms):
+    def up(self, hosts, memory_mib, iops, etcd_members, settings, latency_ms, racks, switches):
         """Also moves this thread into the lab's network, and with it all threads and commands that start later."""
         options = ["--hosts", hosts, "--memory", f"{memory_mib}MiB", "--replicas", self.replicas, "--backend", self.backend]
         options += ["--etcd-members", etcd_members, "--namespaces", "--programs", self.programs, *(word for line in settings for word in ["--set", line])]
@@ -31,9 +31,7 @@ class Lab:
             options += ["--array-iops", iops, "--array-latency", f"{latency_ms}ms", "--array-option=--volatile-cache"]
         if racks:
             options += ["--failure-domains", racks]
-        if prewarms:
-            options += ["--prewarm"]
-        self.control("up", *options)
+        self.control("up", *options, *switches)
         self.manifest = json.loads((self.folder / "lab.json").read_text())
         self.sockets = {host["name"]: host["socket"] for host in self.manifest["hosts"]}
         self.hosts, self.etcd = list(self.sockets), [f"etcd-{n}" for n in range(etcd_members)]

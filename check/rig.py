@@ -87,7 +87,7 @@ class Client:
 
 
 class Rig:
-    def __init__(self, programs, folder, backend, replicas, seed, prewarms):
+    def __init__(self, programs, folder, backend, replicas, seed, switches):
         self.folder, self.draw, self.record = folder, random.Random(seed), Record(folder / "record")
         self.lab = Lab(programs, folder / "lab", backend, replicas, self.record)
         self.replicas, self.shapes, self.guests, self.disks, self._images = replicas, {}, {}, [], {}
@@ -96,13 +96,13 @@ class Rig:
         self.layouts, self.damaged = {}, set()  # The folders of the latter have been damaged for good.
         self._next_layouts = itertools.cycle(random.Random(f"{seed} {backend} {replicas}").sample(["plain", "layered"], 2))
         self.grown_sizes = {}  # Those that a disk may have, if it is larger than the part that its guest uses.
-        self._prewarms, self.is_busy, self._neighbours, self._workers = prewarms, False, [], {}
+        self._switches, self.is_busy, self._neighbours, self._workers = switches, False, [], {}
 
     # Setting the scene
 
     def up(self, spare_hosts=2, memory_mib=16, iops=20000, etcd_members=1, settings=(), latency_ms=5, racks=None):
         self._memory_mib = memory_mib = self.draw.choice([1024, 2048, 4096]) if self.is_busy else memory_mib
-        self.lab.up(self.replicas + 1 + spare_hosts, memory_mib, iops, etcd_members, settings, latency_ms, racks, self._prewarms)
+        self.lab.up(self.replicas + 1 + spare_hosts, memory_mib, iops, etcd_members, settings, latency_ms, racks, self._switches)
         self.manager = Manager(self.lab.programs / "blockpool", self.lab.folder / "blockpool.toml", self.record.add)
         self._loop = asyncio.new_event_loop()
         for work in [self._loop.run_forever, self._watch_processes, self._watch_array]:
@@ -581,7 +581,8 @@ class Rig:
 
     def count_metrics(self):
         """Of the daemons that have lived until now, so these figures are too low."""
-        for figure, name in [("takeovers", "takeovers"), ("rescues", "rescues"), ("blocks logged", "logged_blocks"), ("bytes prewarmed", "prewarmed_bytes")]:
+        for figure, name in [("takeovers", "takeovers"), ("rescues", "rescues"), ("blocks logged", "logged_blocks"), ("bytes prewarmed", "prewarmed_bytes"),
+                             ("reads without the driver", "direct_reads")]:
             self.figure(figure, int(sum(self.metric(host, f"blockpool_{name}_total") for host in self.lab.should_run)))
 
     def close(self):
@@ -610,7 +611,7 @@ class Rig:
                     self._peaks[host, pid] = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) >> 10
                 with contextlib.suppress(OSError):
                     for path in Path(f"/proc/{pid}/task").glob("*/comm") if self.is_busy else []:
-                        if (name := path.read_text().strip()) in ("clients", "links"):
+                        if (name := path.read_text().strip()) in ("clients", "links", "hits"):
                             self._workers[path] = name
                 if not pid and should_run and host in self.lab.should_run:
                     self.lab.should_run.discard(host)

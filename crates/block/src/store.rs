@@ -134,6 +134,17 @@ impl Store {
         std::mem::take(&mut self.0.borrow_mut().discarded)
     }
 
+    /// Like `peek`, for a block that is kept outside until [`Store::take_recalled`] gives its slot.
+    pub fn lend(&self, fingerprint: &Fingerprint) -> Option<(u32, Block)> {
+        let mut table = self.0.borrow_mut();
+        table.find(fingerprint).map(|slot| (slot, table.lend(slot)))
+    }
+
+    /// The slots whose lent blocks have left the store since the last call.
+    pub fn take_recalled(&self) -> Vec<u32> {
+        std::mem::take(&mut self.0.borrow_mut().recalled)
+    }
+
     /// Walks the store in steps: the keys of the primaries in `count` slots from `start`. `None` is the end.
     pub fn primary_keys(&self, start: usize, count: usize) -> Option<Vec<u64>> {
         self.0.borrow().primary_keys(start, count)

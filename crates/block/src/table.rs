@@ -22,6 +22,8 @@ struct Entry {
     readers: u32,
     /// `None` if the block is here only because it is pinned.
     role: Option<Role>,
+    /// Other threads may hold the block, until they are told that it has gone.
+    is_lent: bool,
 }
 
 impl Entry {
@@ -41,6 +43,8 @@ pub(crate) struct Table {
     pub evicted: Vec<Block>,
     /// The keys of primaries that were evicted after they had been given up.
     pub discarded: Vec<u64>,
+    /// The slots that have lost a block which was lent.
+    pub recalled: Vec<Slot>,
     spared_copies: usize,
     index: HashTable<Slot>,
     entries: Vec<Entry>,
@@ -69,6 +73,7 @@ impl Table {
             minute: 0,
             evicted: Vec::new(),
             discarded: Vec::new(),
+            recalled: Vec::new(),
             spared_copies: 0,
             index: HashTable::with_capacity(slots),
             entries: Vec::with_capacity(slots),
@@ -98,7 +103,7 @@ impl Table {
             return slot;
         }
         let key = block.fingerprint().key();
-        let entry = Entry { block: block.clone(), key, pins: 0, last_user: 0, readers: 0, role: None };
+        let entry = Entry { block: block.clone(), key, pins: 0, last_user: 0, readers: 0, role: None, is_lent: false };
         let slot = if let Some(slot) = self.free.pop() {
             self.entries[slot as usize] = entry;
             slot
@@ -131,6 +136,11 @@ impl Table {
         self.set_role(slot, role);
         self.make_way();
         role == Role::Primary
+    }
+
+    pub fn lend(&mut self, slot: Slot) -> Block {
+        self.entries[slot as usize].is_lent = true;
+        self.block(slot).clone()
     }
 
     pub fn count_reader(&mut self, slot: Slot, reader: u64) {
@@ -373,6 +383,7 @@ impl Table {
         let entry = &mut self.entries[slot as usize];
         self.index.find_entry(entry.key, |other| *other == slot).expect("a used slot is indexed").remove();
         self.free.push(slot);
+        self.recalled.extend(entry.is_lent.then_some(slot));
         self.spared_copies -= entry.spared_copies();
         entry.role = None;
         std::mem::replace(&mut entry.block, Block::ZERO)

@@ -57,6 +57,8 @@ pub struct Driver {
     next_review: Time,
     next_tidy: Time,
     overrun: Overrun,
+    /// What is taken from the cache: for an overrun, and for the workers that answer hits.
+    withheld_bytes: (usize, usize),
     activity: Activity,
     about: About,
 }
@@ -110,6 +112,7 @@ impl Driver {
             next_tidy: now + TIDY_INTERVAL,
             activity: Activity::new(clock::now()),
             overrun: Overrun::new(memory_bytes),
+            withheld_bytes: (0, 0),
             about: About {
                 name: name.into(),
                 id,
@@ -168,8 +171,9 @@ impl Driver {
             self.next_tidy = now + TIDY_INTERVAL;
             self.shards.forget_idle_routes();
         }
-        if let Some(bytes) = self.overrun.check(now) {
-            self.host.withhold_memory(bytes);
+        let withheld = (self.overrun.check(now).unwrap_or(self.withheld_bytes.0), self.shards.hit_workers_bytes());
+        if std::mem::replace(&mut self.withheld_bytes, withheld) != withheld {
+            self.host.withhold_memory(withheld.0 + withheld.1);
         }
         if self.host.poll_timeout().is_some_and(|due| due <= now) {
             if self.next_review <= now {
@@ -288,7 +292,10 @@ impl Driver {
             }
             Event::Computed { tag } => self.tell_host(Input::Computed { tag }),
             Event::Probed(probe, result) => self.array_watch.handle_probed(clock::now(), &probe, &result),
-            Event::Snapshot(asker) => drop(asker.send(self.snapshot())),
+            Event::Snapshot(asker) => {
+                self.catch_up_with_hits();
+                _ = asker.send(self.snapshot());
+            }
             Event::Command(disk, command, asker) => {
                 self.catch_up_with_clients();
                 let input = self.errands.begin_command(disk, command, asker);
@@ -303,7 +310,10 @@ impl Driver {
                 _ = operator.send(());
             }
             Event::Images(images) => self.tell_host(Input::Images(images)),
-            Event::Boots(disk, operator) => drop(operator.send(self.host.boots_of(disk))),
+            Event::Boots(disk, operator) => {
+                self.catch_up_with_hits();
+                _ = operator.send(self.host.boots_of(disk));
+            }
             Event::HasClient(token, operator) => drop(operator.send(self.shards.has_client(token))),
             Event::Warm(image, operator) => {
                 self.tell_host(Input::Warm(image));
@@ -328,6 +338,11 @@ impl Driver {
 
     fn catch_up_with_clients(&mut self) {
         self.shards.catch_up_with_clients().expect("polling the driver's own descriptors can't fail");
+        self.exchange_with_host();
+    }
+
+    fn catch_up_with_hits(&mut self) {
+        self.shards.report_hits();
         self.exchange_with_host();
     }
 

@@ -49,7 +49,10 @@ impl Errands {
             pinned_writer: None,
         }));
         let request = Request::Read { offset: 0, length: BLOCK_BYTES as u32 };
-        [Input::Connect { connection, export }, Input::Request { id: RequestId { connection, cookie: 0 }, request }]
+        [
+            Input::Connect { connection, export, hits: None },
+            Input::Request { id: RequestId { connection, cookie: 0 }, request },
+        ]
     }
 
     pub fn handle_reply(&mut self, connection: ConnectionId, reply: Reply) -> Input {

@@ -17,6 +17,7 @@ blockpool_block::plantable_bugs! {
     "S12": SnapshotSkipsLog;
     "S13": HomeWithoutFence;
     "S16": NoSpareCopy, SpareLacksOlderWrites;
+    "S17": CommitKeepsHits, PublishedOverLog;
     "A1": PlainNameWrites;
     "A2": LateAttachRevives;
     "A3": OlderStaysOpen, AnyHost;

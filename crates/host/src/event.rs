@@ -2,11 +2,12 @@
 
 use crate::Message;
 use blockpool_block::{
-    ArrayOp, ArrayResult, CellMembers, DiskId, FolderOp, FolderResult, Image, Incarnation, SessionId,
+    ArrayOp, ArrayResult, Block, BlockRange, CellMembers, DiskId, FolderOp, FolderResult, Image, Incarnation, SessionId,
 };
 use blockpool_disk::{
     Command, CommandError, ConnectionId, EtcdOp, EtcdReply, HangUp, Outcome, Reply, Request, RequestId, Work,
 };
+use blockpool_hits::HitReader;
 use blockpool_store::Position;
 
 #[derive(Clone, Debug)]
@@ -15,13 +16,39 @@ pub enum Export {
     Disk(Box<blockpool_disk::Export>),
 }
 
+/// The reads that a front end has answered by itself, since it last said so.
+#[derive(Debug, Default)]
+pub struct Hits {
+    /// In order. These only steer eviction and prefetch, so a front end that is far ahead leaves some out.
+    pub reads: Vec<(ConnectionId, BlockRange)>,
+    /// Of all of them: the blocks that had content, and those of zeros.
+    pub blocks: u64,
+    pub zero_blocks: u64,
+}
+
+impl Hits {
+    const MOST_READS: usize = 256;
+
+    pub fn add(&mut self, connection: ConnectionId, range: BlockRange, blocks: &[Block]) {
+        if self.reads.len() < Hits::MOST_READS {
+            self.reads.push((connection, range));
+        }
+        let zeros = blocks.iter().filter(|block| block.is_zero()).count() as u64;
+        self.blocks += blocks.len() as u64 - zeros;
+        self.zero_blocks += zeros;
+    }
+}
+
 #[derive(Debug)]
 pub enum Input {
     /// A token's older connections are closed, unless it allows several (A3).
     Connect {
         connection: ConnectionId,
         export: Export,
+        /// If its front end tries this before it gives a read to the host (S17).
+        hits: Option<HitReader>,
     },
+    Hits(Hits),
     /// The driver sends no write for an image.
     Request {
         id: RequestId,

@@ -21,6 +21,7 @@ const REACHED: &[&str] = &[
     "home volume checked",
     "host left in good order",
     "read",
+    "read answered by a front end",
     "read of an image",
     "rename landed unheard",
     "reopen",

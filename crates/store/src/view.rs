@@ -176,6 +176,11 @@ impl View {
         self.0.map.locate_cached(range).map(|extents| self.present(extents))
     }
 
+    /// Whether the map has an entry for the range in memory. If not, `locate_cached` is quick, however long the range.
+    pub fn has_in_memory(&self, range: &BlockRange) -> bool {
+        self.0.map.has_in_memory(range)
+    }
+
     /// One result for each block of the `Block` and `Adopted` extents, in their order. Other extents are skipped. After
     /// an error, locate the block again in the newest view, since it may have moved (D1).
     pub async fn read(&self, io: &impl Io, extents: &[Extent], purpose: Purpose) -> Vec<(BlockAddr, Result<Block>)> {

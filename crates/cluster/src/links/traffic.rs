@@ -67,8 +67,8 @@ impl Reads {
     /// Since the host's start.
     pub fn of(blockpool_host::Status { pool, log, .. }: &blockpool_host::Status) -> Reads {
         Reads {
-            local: pool.blocks_from_local + pool.blocks_zero + log.blocks_from_log,
-            remote: pool.blocks_from_remote,
+            local: pool.blocks_from_local + pool.blocks_zero + log.blocks_from_log + log.blocks_from_local,
+            remote: pool.blocks_from_remote + log.blocks_from_remote,
             array: pool.blocks_from_array + log.blocks_from_array,
         }
     }

@@ -51,6 +51,10 @@ impl Poller {
         Ok(epoll::modify(&self.0, fd, EventData::new_u64(token), interest.flags())?)
     }
 
+    pub fn remove(&self, fd: impl AsFd) -> io::Result<()> {
+        Ok(epoll::delete(&self.0, fd)?)
+    }
+
     /// Sleeps only if nothing has become ready within `patience`. Says how long it has polled.
     pub fn poll_then_wait(&self, found: &mut Readiness, patience: Duration) -> io::Result<Duration> {
         let (began, mut polled) = (Instant::now(), Duration::ZERO);

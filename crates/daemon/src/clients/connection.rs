@@ -9,7 +9,7 @@ use crate::home_locks::HomeLock;
 use crate::opened::Opened;
 use crate::users::{Stage, Visit};
 use blockpool_block::{DiskId, VolumeName};
-use blockpool_cluster::socket::{Buffers, Interest, Socket};
+use blockpool_cluster::socket::{Buffers, Interest, Poller, Socket};
 use std::io;
 
 /// Thirty-two small writes. It is also the most that a paused connection holds outside the budgets.
@@ -78,6 +78,10 @@ impl Connection {
         }
     }
 
+    pub fn move_to(&mut self, poller: &Poller) -> io::Result<()> {
+        self.socket.as_mut().map_or(Ok(()), |socket| socket.move_to(poller))
+    }
+
     fn has_hung_up(&self) -> bool {
         self.socket.as_ref().is_none_or(Socket::has_hung_up)
     }
@@ -85,6 +89,11 @@ impl Connection {
     /// Its client has said goodbye or hung up.
     pub fn has_departed(&self) -> bool {
         self.pause == Pause::Goodbye || self.has_hung_up()
+    }
+
+    /// A connection that only waits for its next request reads a hang-up soon enough, so hits cost no call to ask for that.
+    pub fn has_departed_amid_requests(&self) -> bool {
+        (self.pause != Pause::NeedsBytes || self.transmission.has_open_requests()) && self.has_departed()
     }
 
     fn departure(&self) -> Option<Stage> {

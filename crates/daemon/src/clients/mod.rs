@@ -40,6 +40,16 @@ const MAX_CONNECTIONS: RangeInclusive<usize> = 1024..=8192;
 const STALLED_SWEEPS: u8 = 5;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
+/// So many hits are worth waking the driver for. Fewer go with the next request, or at the next review.
+const HITS_PER_REPORT: usize = 32;
+
+/// A connection on its way from one shard to another.
+pub struct Moving {
+    id: ConnectionId,
+    connection: Box<Connection>,
+    incoming: Option<(DiskId, Token)>,
+}
+
 /// Those of one shard.
 pub struct Clients {
     poller: Poller,
@@ -65,6 +75,7 @@ impl Clients {
             incoming_writes: Budget::for_incoming(buffer_bytes / 2),
             stats: Default::default(),
             inputs: VecDeque::new(),
+            hits: Default::default(),
             overhead: overhead::Overhead::new(buffer_bytes),
         };
         let most = (buffer_bytes / BUFFER_BYTES_PER_CONNECTION).clamp(*MAX_CONNECTIONS.start(), *MAX_CONNECTIONS.end());
@@ -79,6 +90,7 @@ impl Clients {
             incoming_writes: self.shared.incoming_writes.clone(),
             stats: Default::default(),
             inputs: VecDeque::new(),
+            hits: Default::default(),
             overhead: self.shared.overhead.clone(),
         };
         Clients::with(poller, shared, self.max_connections)
@@ -114,16 +126,43 @@ impl Clients {
         let socket = Socket::new(stream, &self.poller, id.0)?;
         let Negotiated { export: mut opened, info, style, contexts } = client;
         let transmission = Transmission::new(id, info, style, opened.aspects(&contexts), opened.access);
+        let hits = Some(transmission.hits.clone());
         let connection = Connection::new(&mut opened, transmission, socket);
         self.by_token.extend(opened.access.token().map(|token| (token, id)));
         if let (Export::Disk(export), Access::Incoming(token)) = (&opened.export, opened.access) {
             self.incoming.insert(id, (export.disk, token));
         }
-        self.shared.inputs.push_back(Input::Connect { connection: id, export: opened.export });
+        self.shared.tell_host(Input::Connect { connection: id, export: opened.export, hits });
         self.connections.insert(id, Box::new(connection));
         // TLS may have read past the handshake.
         self.handle_ready(id.0, Interest::READ, buffers);
         Ok(())
+    }
+
+    /// None if it has been closed. Its open requests go with it, so their replies must go to its next shard.
+    pub fn take_out(&mut self, id: ConnectionId) -> Option<Moving> {
+        let connection = self.connections.remove(&id)?;
+        connection.transmission.access().token().map(|token| self.by_token.remove(&(token, id)));
+        self.shared.report_hits();
+        Some(Moving { id, connection, incoming: self.incoming.remove(&id) })
+    }
+
+    pub fn take_in(&mut self, Moving { id, mut connection, incoming }: Moving) {
+        self.by_token.extend(connection.transmission.access().token().map(|token| (token, id)));
+        self.incoming.extend(incoming.map(|incoming| (id, incoming)));
+        let moved = connection.move_to(&self.poller);
+        connection.listed = true;
+        self.connections.insert(id, connection);
+        self.to_attend.push_back(id);
+        moved.unwrap_or_else(|error| self.hang_up(&[id], error));
+    }
+
+    pub fn has_many_hits(&self) -> bool {
+        self.shared.hits.reads.len() >= HITS_PER_REPORT
+    }
+
+    pub fn report_hits(&mut self) {
+        self.shared.report_hits();
     }
 
     pub fn handle_ready(&mut self, token: u64, ready: Interest, buffers: &mut Buffers) {
@@ -195,7 +234,7 @@ impl Clients {
             if let Some(socket) = connection.end(&mut self.shared) {
                 self.closing.add(clock::now(), id, socket);
             }
-            self.shared.inputs.push_back(Input::Disconnect { connection: id });
+            self.shared.tell_host(Input::Disconnect { connection: id });
         }
     }
 
@@ -284,6 +323,7 @@ impl Clients {
                 .map(|(id, (disk, _))| (*disk, self.connections[id].export.clone()))
                 .collect(),
             requests: self.shared.stats.clone(),
+            hit_threads: 0,
             read_buffer_bytes: self.shared.reads.used_bytes(),
             write_buffer_bytes: self.shared.writes.used_bytes() + self.shared.incoming_writes.used_bytes(),
         }
@@ -310,9 +350,9 @@ impl Clients {
         match advanced {
             Err(error) => self.hang_up(&[id], error),
             Ok(()) if connection.is_finished() => self.close(id),
-            Ok(()) if connection.has_departed() && !connection.is_reported => {
+            Ok(()) if !connection.is_reported && connection.has_departed_amid_requests() => {
                 connection.is_reported = true;
-                self.shared.inputs.push_back(Input::Depart { connection: id });
+                self.shared.tell_host(Input::Depart { connection: id });
             }
             Ok(()) => {}
         }

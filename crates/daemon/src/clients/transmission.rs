@@ -1,5 +1,5 @@
 //! One client in NBD's transmission phase, which follows the handshake: its requests, from bytes to the host and back.
-//! No I/O.
+//! No I/O. A read that is a hit is answered here, and the host only hears of it later (S17).
 //!
 //! A request that doesn't fit the budget goes to the host in pieces, so even one of 32 MiB takes little memory.
 
@@ -10,10 +10,11 @@ use super::outbox::Outbox;
 use super::overhead::Overhead;
 use crate::access::Access;
 use crate::activity::Meter;
+use crate::clock;
 use crate::metrics::RequestStats;
-use blockpool_block::{BLOCK_BYTES, Time};
-use blockpool_disk::{self as disk, Aspect, ConnectionId, Reply, RequestId};
-use blockpool_host::Input;
+use blockpool_block::{BLOCK_BYTES, Block, Time};
+use blockpool_disk::{self as disk, Aspect, ConnectionId, Reply, RequestId, blocks_of};
+use blockpool_host::{HitReader, Hits, Input};
 use blockpool_nbd::{Command, Errno, ExportInfo, ProtocolError, Refusal, ReplyStyle, Request};
 use slab::Slab;
 use std::borrow::Cow;
@@ -36,10 +37,23 @@ pub struct Shared {
     pub incoming_writes: Budget,
     pub stats: RequestStats,
     pub inputs: VecDeque<Input>,
+    /// They came after all of `inputs`.
+    pub hits: Hits,
     pub overhead: Overhead,
 }
 
 impl Shared {
+    pub fn tell_host(&mut self, input: Input) {
+        self.report_hits();
+        self.inputs.push_back(input);
+    }
+
+    pub fn report_hits(&mut self) {
+        if !self.hits.reads.is_empty() {
+            self.inputs.push_back(Input::Hits(std::mem::take(&mut self.hits)));
+        }
+    }
+
     fn writes_of(&mut self, access: Access) -> &mut Budget {
         match access {
             Access::Incoming(_) => &mut self.incoming_writes,
@@ -126,6 +140,7 @@ pub struct Transmission {
     writes: Share,
     pub outbox: Outbox,
     pub meter: Arc<Meter>,
+    pub hits: HitReader,
 }
 
 /// `Err` is a reason to stop, and no failure.
@@ -156,6 +171,7 @@ impl Transmission {
             writes: Share::default(),
             outbox: Outbox::default(),
             meter: Arc::default(),
+            hits: HitReader::default(),
         }
     }
 
@@ -327,8 +343,8 @@ impl Transmission {
         let open = &mut self.open[piece.open];
         match (open.request.command, blocks) {
             (Command::Read, Some(blocks)) => {
-                self.outbox.push_header(|out| self.style.data_header(&open.request, out));
-                self.outbox.push_data(piece.offset, piece.length, blocks);
+                self.finish_read(now, piece.open, blocks, &mut shared.stats);
+                return Ok(());
             }
             (Command::Read, None) => {
                 shared.reads.give_back(&mut self.reads, piece.cost());
@@ -393,7 +409,7 @@ impl Transmission {
             Command::Read if self.has_enough_reads(shared) => wait(Pause::NeedsRoom),
             Command::Read if shared.reads.try_take(&mut self.reads, cost(offset, length)) => {
                 let whole = self.open(request, arrived);
-                self.submit(whole, disk::Request::Read { offset, length }, shared);
+                self.read(whole, shared);
                 Ok(Step::Header)
             }
             Command::Read if self.has_open_reads() || !self.outbox.is_empty() => wait(Pause::NeedsRoom),
@@ -422,6 +438,27 @@ impl Transmission {
             }
             _ => wait(Pause::NeedsRoom),
         }
+    }
+
+    fn read(&mut self, whole: Piece, shared: &mut Shared) {
+        let Piece { open, offset, length } = whole;
+        let (range, mut now) = (blocks_of(offset, length.into()), Time::default());
+        let found = self.hits.read(range.clone(), || {
+            now = clock::now();
+            now
+        });
+        let Some(blocks) = found else { return self.submit(whole, disk::Request::Read { offset, length }, shared) };
+        shared.hits.add(self.id, range, &blocks);
+        shared.stats.hits += 1;
+        self.finish_read(now, open, blocks, &mut shared.stats);
+    }
+
+    /// For one that was not cut into pieces.
+    fn finish_read(&mut self, now: Time, open: usize, blocks: Vec<Block>, stats: &mut RequestStats) {
+        let request = self.open[open].request;
+        self.outbox.push_header(|out| self.style.data_header(&request, out));
+        self.outbox.push_data(request.offset, request.length, blocks);
+        self.finish(now, open, stats);
     }
 
     fn continue_read(
@@ -501,7 +538,7 @@ impl Transmission {
 
     fn submit(&mut self, piece: Piece, request: disk::Request, shared: &mut Shared) {
         let id = RequestId { connection: self.id, cookie: self.pieces.insert(piece) as u64 };
-        shared.inputs.push_back(Input::Request { id, request });
+        shared.tell_host(Input::Request { id, request });
     }
 
     fn submit_flush(&mut self, open: usize, shared: &mut Shared) {

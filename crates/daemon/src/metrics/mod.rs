@@ -33,6 +33,8 @@ pub struct Snapshot {
 #[derive(Debug)]
 pub struct ClientStats {
     pub requests: RequestStats,
+    /// The threads that serve only clients whose reads are mostly hits.
+    pub hit_threads: usize,
     pub read_buffer_bytes: usize,
     pub write_buffer_bytes: usize,
     /// The names of the disks that have incoming connections.

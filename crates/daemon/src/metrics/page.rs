@@ -67,6 +67,8 @@ impl Snapshot {
         page.counters("requests", "Clients' requests", "op", ops.map(|(name, op)| (name, op.count)))?;
         page.counters("request_bytes", "Bytes that clients asked for", "op", ops.map(|(name, op)| (name, op.bytes)))?;
         page.counter("request_errors", "Requests that were refused or failed", self.clients.requests.errors)?;
+        page.counter("direct_reads", "Reads that were answered without the driver", self.clients.requests.hits)?;
+        page.gauge("hit_threads", "Threads that answer guests' cache hits", self.clients.hit_threads as f64)?;
         page.gauge("clients", "NBD connections", self.status.clients.values().sum::<usize>() as f64)?;
         let buffers = [("read", self.clients.read_buffer_bytes), ("write", self.clients.write_buffer_bytes)];
         page.gauges("buffer_bytes", "Held by requests in flight", "op", buffers)?;
@@ -81,8 +83,8 @@ impl Snapshot {
     fn pool(&self, page: &mut Page) -> Result {
         let (pool, log) = (&self.status.host.pool, &self.status.host.log);
         let sources = [
-            ("local", pool.blocks_from_local),
-            ("remote", pool.blocks_from_remote),
+            ("local", pool.blocks_from_local + log.blocks_from_local),
+            ("remote", pool.blocks_from_remote + log.blocks_from_remote),
             ("array", pool.blocks_from_array + log.blocks_from_array),
             ("zero", pool.blocks_zero),
             ("log", log.blocks_from_log),

@@ -12,6 +12,8 @@ const BOUNDS_MICROS: [u64; 19] = [
 #[derive(Clone, Debug, Default)]
 pub struct RequestStats {
     pub errors: u64,
+    /// Reads that were answered without the host (S17).
+    pub hits: u64,
     read: OpStats,
     write: OpStats,
     zero: OpStats,
@@ -43,8 +45,9 @@ impl RequestStats {
     }
 
     pub fn add(&mut self, other: &RequestStats) {
-        let RequestStats { errors, read, write, zero, flush } = self;
+        let RequestStats { errors, hits, read, write, zero, flush } = self;
         *errors += other.errors;
+        *hits += other.hits;
         for (sum, (_, op)) in [read, write, zero, flush].into_iter().zip(other.by_op()) {
             sum.count += op.count;
             sum.bytes += op.bytes;

@@ -5,10 +5,14 @@
 //! To the host a worker is a longer wire: it judges each input when it gets it, by the clock and the attachments of
 //! that moment (R9, A4).
 //!
+//! A connection whose requests are mostly hits moves to a *hit shard*, whose worker answers those by itself (S17). It
+//! has that shard to itself while the host may start more threads, and moves back when it is idle.
+//!
 //! The bulk lane's shard always has a worker. In a storm it carries nine tenths of the bytes between hosts, and no
 //! read waits for them.
 
 mod balance;
+mod readers;
 mod shard;
 mod sockets;
 #[cfg(test)]
@@ -28,6 +32,7 @@ use blockpool_cluster::socket::{Buffers, Established, Interest, Poller, Readines
 use blockpool_disk::{ConnectionId, HangUp, Reply, RequestId};
 use blockpool_host::{Input, Message};
 use blockpool_nbd::Negotiated;
+use readers::{Change, Readers};
 use shard::{Desk, Shard};
 use sockets::{FIRST_LINK_TOKEN, Job, SharedSockets, Sockets};
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,6 +48,12 @@ const MOST_SHARDS_OF_A_KIND: usize = 4;
 const WORKER_BYTES: usize = 8 << 20;
 /// Workers take at most one part in this many of the host's memory.
 const WORKERS_SHARE: usize = 64;
+/// The same for a hit shard's worker, with its stack. It is taken from the cache only while that runs.
+const HIT_WORKER_BYTES: usize = 2 << 20;
+const HIT_WORKERS_SHARE: usize = 32;
+/// A guest's thread sleeps between its requests, so there may be more of them than cores.
+const HIT_WORKERS_PER_CORE: usize = 4;
+const MOST_HIT_WORKERS: usize = 64;
 /// If a worker is this far behind, the pool's messages are dropped, as they are by a full link. Credit bounds the log's.
 const MOST_UNTAKEN_JOBS: usize = 8192;
 /// About what two wake-ups take. A worker's next request or the driver's answer usually comes sooner.
@@ -51,23 +62,31 @@ const BALANCE_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The budgets bound what clients' inputs hold.
 const CLIENTS_LIMITS: Limits = Limits { deliveries: 256, spares: 256, polling: POLLING };
+/// These never poll, since they would take the cores that their guests need.
+const HITS_LIMITS: Limits = Limits { deliveries: 256, spares: 128, polling: Duration::ZERO };
 /// A read may complete a message of 1 MiB, and bring 256 KiB more.
 const LINKS_LIMITS: Limits = Limits { deliveries: 4, spares: 320, polling: Duration::ZERO };
 /// The same with messages of 512 KiB.
 const BULK_LIMITS: Limits = Limits { deliveries: 6, spares: 192, polling: Duration::ZERO };
 
-/// Which shards there are, by number: the clients', then the links', then the bulk lane's.
+/// Which shards there are, by number: the clients', then the links', then the bulk lane's, then the hit shards.
 #[derive(Clone, Copy)]
 pub struct Layout {
     /// Of each of the first two kinds. With none, clients and links share one shard, which is never lent.
     lendable: usize,
+    /// Each is made when it is first needed.
+    most_hit_shards: usize,
 }
 
 impl Layout {
     pub fn for_this_machine(memory_bytes: usize) -> Layout {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let workers = cores.min(memory_bytes / WORKERS_SHARE / WORKER_BYTES);
-        Layout { lendable: (workers / 2).min(MOST_SHARDS_OF_A_KIND) }
+        let hit_workers = (HIT_WORKERS_PER_CORE * cores).min(memory_bytes / HIT_WORKERS_SHARE / HIT_WORKER_BYTES);
+        Layout {
+            lendable: (workers / 2).min(MOST_SHARDS_OF_A_KIND),
+            most_hit_shards: hit_workers.min(MOST_HIT_WORKERS),
+        }
     }
 
     pub fn memory_bytes(self) -> usize {
@@ -92,6 +111,8 @@ impl Layout {
 }
 
 pub struct Shards {
+    me: Incarnation,
+    driver: Mailbox,
     layout: Layout,
     shards: Vec<Shard>,
     desk: Desk,
@@ -104,6 +125,10 @@ pub struct Shards {
     dropped_messages: u64,
     /// When the loads were last measured, and the driver's CPU time by then, with what it has polled since.
     balanced: (Time, Duration),
+    readers: Readers,
+    readers_reviewed: Time,
+    /// The connections that are in hit shards. One that has been closed stays until it counts as idle.
+    moved: Map<ConnectionId, usize>,
 }
 
 impl Shards {
@@ -115,33 +140,43 @@ impl Shards {
         poller: Poller,
         driver: &Mailbox,
     ) -> io::Result<Shards> {
-        let mut desk = Desk { poller, buffers: Buffers::default(), inputs: Default::default() };
-        let mut shards: Vec<Shard> = Vec::new();
-        for number in 0..=layout.bulk() {
-            let poller = Poller::new()?;
-            let clients = match shards.first() {
-                None => Clients::new(poller.clone(), buffer_bytes),
-                Some(first) => first.look().clients.sibling(poller.clone()),
-            };
-            let sharers = if number == layout.bulk() { 1 } else { layout.links().len() };
-            let links = Links::new(me, poller.clone(), FIRST_LINK_TOKEN..).one_of(sharers);
-            let sockets = Sockets { clients, links, driver: driver.clone() };
-            shards.push(Shard::new(SharedSockets::new(poller, sockets), number as u64, &desk)?);
-        }
-        shards[layout.bulk()].lend("bulk", BULK_LIMITS, &mut desk)?;
-        let (with_incoming, routes, routes_so_far) = Default::default();
-        let balanced = (clock::now(), clock::thread_cpu_time());
-        Ok(Shards {
+        let mut shards = Shards {
+            me,
+            driver: driver.clone(),
             layout,
-            shards,
-            desk,
+            shards: Vec::new(),
+            desk: Desk { poller, buffers: Buffers::default(), inputs: Default::default() },
             clients_so_far: 0,
-            with_incoming,
-            routes,
-            routes_so_far,
+            with_incoming: BTreeSet::new(),
+            routes: Map::default(),
+            routes_so_far: Map::default(),
             dropped_messages: 0,
-            balanced,
-        })
+            balanced: (clock::now(), clock::thread_cpu_time()),
+            readers: Readers::default(),
+            readers_reviewed: clock::now(),
+            moved: Map::default(),
+        };
+        let first = Poller::new()?;
+        shards.add_shard(first.clone(), Clients::new(first, buffer_bytes))?;
+        (0..layout.bulk()).try_for_each(|_| shards.add_sibling().map(drop))?;
+        shards.shards[layout.bulk()].lend("bulk", BULK_LIMITS, &mut shards.desk)?;
+        Ok(shards)
+    }
+
+    fn add_sibling(&mut self) -> io::Result<usize> {
+        let poller = Poller::new()?;
+        let clients = self.shards[0].look().clients.sibling(poller.clone());
+        self.add_shard(poller, clients)
+    }
+
+    /// Gives its number.
+    fn add_shard(&mut self, poller: Poller, clients: Clients) -> io::Result<usize> {
+        let number = self.shards.len();
+        let sharers = if number == self.layout.bulk() { 1 } else { self.layout.links().len() };
+        let links = Links::new(self.me, poller.clone(), FIRST_LINK_TOKEN..).one_of(sharers);
+        let sockets = Sockets { clients, links, driver: self.driver.clone() };
+        self.shards.push(Shard::new(SharedSockets::new(poller, sockets), number as u64, &self.desk)?);
+        Ok(number)
     }
 
     /// Waits on the driver's poller. Polling doesn't count as load.
@@ -163,23 +198,26 @@ impl Shards {
     }
 
     pub fn poll_input(&mut self) -> Option<Input> {
-        self.desk.inputs.pop_front()
+        self.desk.inputs.pop_front().inspect(|input| self.readers.note(input))
     }
 
     /// Says whether that gave the host more to do. Links go first: their answers take longest.
     pub fn flush(&mut self) -> bool {
-        let (others, bulk) = self.shards.split_at_mut(self.layout.bulk());
-        others.iter_mut().rev().chain(bulk).for_each(|shard| shard.flush(&mut self.desk));
+        let (others, from_bulk) = self.shards.split_at_mut(self.layout.bulk());
+        others.iter_mut().rev().chain(from_bulk.iter_mut().rev()).for_each(|shard| shard.flush(&mut self.desk));
         !self.desk.inputs.is_empty()
     }
 
     /// Lets the workers that requests wait for begin, while the driver goes on with its turn.
     pub fn feed_workers(&mut self) {
-        let lent = self.shards[self.layout.lendable_shards()].iter_mut().filter(|shard| shard.is_lent());
-        lent.for_each(|shard| shard.flush(&mut self.desk));
+        for shard in self.layout.lendable_shards().chain(self.hit_shards()) {
+            if self.shards[shard].is_lent() {
+                self.shards[shard].flush(&mut self.desk);
+            }
+        }
     }
 
-    /// Lends or recalls at most one shard. Call it on each turn, before [`flush`](Shards::flush).
+    /// Lends or recalls at most one shard, and moves connections. Call it on each turn, before [`flush`](Shards::flush).
     pub fn balance(&mut self, now: Time) -> io::Result<()> {
         let interval = now.since(self.balanced.0);
         if interval < BALANCE_INTERVAL {
@@ -191,8 +229,9 @@ impl Shards {
             is_lent: it.is_lent(),
             share: it.take_busy_time().div_duration_f64(interval),
         });
-        balance::choose(self.balanced.1.saturating_sub(cpu_before).div_duration_f64(interval), &Vec::from_iter(loads))
-            .map_or(Ok(()), |it| self.make(it))
+        let driver = self.balanced.1.saturating_sub(cpu_before).div_duration_f64(interval);
+        balance::choose(driver, &Vec::from_iter(loads)).map_or(Ok(()), |it| self.make(it))?;
+        self.review_readers(now, driver)
     }
 
     fn make(&mut self, change: Move) -> io::Result<()> {
@@ -241,7 +280,7 @@ impl Shards {
     }
 
     pub fn link_stats(&self) -> LinkStats {
-        let with_links = self.shards[self.layout.links().start..].iter();
+        let with_links = self.shards[self.layout.links().start..=self.layout.bulk()].iter();
         with_links.fold(LinkStats { dropped_messages: self.dropped_messages, ..LinkStats::default() }, |sum, shard| {
             sum + shard.look().links.stats()
         })
@@ -263,11 +302,11 @@ impl Shards {
 impl Shards {
     /// It goes to the shard that has the fewest.
     pub fn add_client(&mut self, stream: Established, client: Negotiated<Opened>) -> io::Result<()> {
-        let all = Vec::from_iter(self.shards[self.layout.clients()].iter().map(Shard::look));
+        let all = Vec::from_iter(self.with_clients().map(|shard| self.shards[shard].look()));
         let surplus = Clients::surplus(&Vec::from_iter(all.iter().map(|sockets| &sockets.clients)));
-        let shard = (0..all.len()).min_by_key(|shard| all[*shard].clients.len()).expect("clients have a shard");
+        let shard = self.layout.clients().min_by_key(|shard| all[*shard].clients.len()).expect("clients have a shard");
         self.clients_so_far += 1;
-        let id = ConnectionId(self.clients_so_far * all.len() as u64 + shard as u64);
+        let id = ConnectionId(self.clients_so_far * self.layout.clients().len() as u64 + shard as u64);
         drop(all);
         if let Some(id) = surplus {
             let shard = self.shard_of(id);
@@ -287,18 +326,25 @@ impl Shards {
 
     /// They are closed when this returns.
     pub fn hang_up_on(&mut self, token: Token) {
-        for shard in &mut self.shards[self.layout.clients()] {
-            shard.change(&mut self.desk, |sockets, _| sockets.clients.hang_up_on(token));
+        for shard in self.with_clients() {
+            self.shards[shard].change(&mut self.desk, |sockets, _| sockets.clients.hang_up_on(token));
         }
     }
 
     pub fn close_all(&mut self) {
-        self.layout.clients().for_each(|shard| self.give(shard, Job::CloseAll));
+        self.with_clients().for_each(|shard| self.give(shard, Job::CloseAll));
     }
 
     /// Call before the host gets a command, so that it first hears what clients did before that was given.
     pub fn catch_up_with_clients(&mut self) -> io::Result<()> {
-        self.shards[self.layout.clients()].iter_mut().try_for_each(|shard| shard.catch_up(&mut self.desk))
+        self.with_clients().try_for_each(|shard| self.shards[shard].catch_up(&mut self.desk))
+    }
+
+    /// Leaves inputs for all hits so far.
+    pub fn report_hits(&mut self) {
+        for shard in self.with_clients() {
+            self.shards[shard].change(&mut self.desk, |sockets, _| sockets.clients.report_hits());
+        }
     }
 
     /// Looks for stalled clients, and for handovers. Call it often.
@@ -308,7 +354,7 @@ impl Shards {
             clients.note_handovers(&attachments_of);
             clients.has_incoming()
         });
-        self.layout.clients().for_each(|shard| self.give(shard, Job::CloseStalled));
+        self.with_clients().for_each(|shard| self.give(shard, Job::Review));
     }
 
     pub fn has_client(&self, token: Token) -> bool {
@@ -332,15 +378,96 @@ impl Shards {
     }
 
     pub fn client_stats(&self) -> ClientStats {
-        self.ask_clients(Clients::stats).reduce(ClientStats::with_sibling).expect("clients have a shard")
+        let all = self.ask_clients(Clients::stats).reduce(ClientStats::with_sibling).expect("clients have a shard");
+        ClientStats { hit_threads: self.hit_workers(), ..all }
     }
 
     fn ask_clients<T>(&self, question: impl Fn(&Clients) -> T) -> impl Iterator<Item = T> {
-        self.shards[self.layout.clients()].iter().map(move |shard| question(&shard.look().clients))
+        self.with_clients().map(move |shard| question(&self.shards[shard].look().clients))
+    }
+
+    fn with_clients(&self) -> impl Iterator<Item = usize> + use<> {
+        self.layout.clients().chain(self.hit_shards())
     }
 
     fn shard_of(&self, connection: ConnectionId) -> usize {
+        self.moved.get(&connection).copied().unwrap_or_else(|| self.first_shard_of(connection))
+    }
+
+    fn first_shard_of(&self, connection: ConnectionId) -> usize {
         (connection.0 % self.layout.clients().len() as u64) as usize
+    }
+}
+
+/// The hit shards.
+impl Shards {
+    /// What their workers take now.
+    pub fn hit_workers_bytes(&self) -> usize {
+        self.hit_workers() * HIT_WORKER_BYTES
+    }
+
+    fn hit_workers(&self) -> usize {
+        self.shards[self.hit_shards()].iter().filter(|shard| shard.is_lent()).count()
+    }
+
+    fn hit_shards(&self) -> Range<usize> {
+        self.layout.bulk() + 1..self.shards.len()
+    }
+
+    fn review_readers(&mut self, now: Time, driver_load: f64) -> io::Result<()> {
+        if now.since(self.readers_reviewed) < readers::REVIEW_INTERVAL {
+            return Ok(());
+        }
+        self.readers_reviewed = now;
+        self.readers.review(driver_load).into_iter().for_each(|change| self.move_reader(change));
+        let used = BTreeSet::from_iter(self.moved.values().copied());
+        let mut unused = self.hit_shards().filter(|shard| !used.contains(shard));
+        unused.try_for_each(|shard| self.shards[shard].recall_gently(&mut self.desk))
+    }
+
+    fn readers_in(&self, shard: usize) -> usize {
+        self.moved.values().filter(|it| **it == shard).count()
+    }
+
+    fn move_reader(&mut self, change: Change) {
+        match change {
+            Change::GiveThread(id) => match self.choose_hit_shard() {
+                Ok(shard) => {
+                    self.move_connection(id, shard);
+                    self.moved.insert(id, shard);
+                }
+                Err(error) => tracing::debug!(%error, "can't start a worker, so a client goes on without it"),
+            },
+            Change::TakeBack(id) => {
+                self.move_connection(id, self.first_shard_of(id));
+                self.moved.remove(&id);
+            }
+        }
+    }
+
+    /// An empty one if there is or may be one, and otherwise the one with the fewest connections.
+    fn choose_hit_shard(&mut self) -> io::Result<usize> {
+        let is_at_limit = self.hit_shards().len() >= self.layout.most_hit_shards;
+        let shard = match self.hit_shards().map(|shard| (self.readers_in(shard), shard)).min() {
+            Some((readers, shard)) if readers == 0 || is_at_limit => shard,
+            None if is_at_limit => return Err(io::Error::other("the host has too little memory")),
+            _ => self.add_sibling()?,
+        };
+        if self.shards[shard].is_being_recalled() {
+            self.shards[shard].recall(&mut self.desk)?;
+        }
+        if !self.shards[shard].is_lent() {
+            self.shards[shard].lend("hits", HITS_LIMITS, &mut self.desk)?;
+        }
+        Ok(shard)
+    }
+
+    fn move_connection(&mut self, id: ConnectionId, to: usize) {
+        let from = self.shard_of(id);
+        if let Some(moving) = self.shards[from].take_out(id, &mut self.desk) {
+            self.with_incoming.insert(to);
+            self.shards[to].change(&mut self.desk, |sockets, _| sockets.clients.take_in(moving));
+        }
     }
 }
 

@@ -2,7 +2,9 @@
 
 use super::sockets::{Job, SharedSockets, Sockets};
 use super::worker::{Limits, Worker};
+use crate::clients::Moving;
 use blockpool_cluster::socket::{Buffers, Interest, Poller, Readiness};
+use blockpool_disk::ConnectionId;
 use blockpool_host::Input;
 use std::collections::VecDeque;
 use std::io;
@@ -59,6 +61,20 @@ impl Shard {
         desk.poller.change(&self.shared.poller, self.token, Interest::READ)
     }
 
+    /// For a shard with no connections. It takes several calls, since none waits for the worker to get a core.
+    pub fn recall_gently(&mut self, desk: &mut Desk) -> io::Result<()> {
+        match &self.server {
+            Server::Worker(worker) if worker.has_ended() => return self.recall(desk),
+            Server::Worker(worker) => worker.ask_to_end(),
+            Server::Driver { .. } => {}
+        }
+        Ok(())
+    }
+
+    pub fn is_being_recalled(&self) -> bool {
+        matches!(&self.server, Server::Worker(worker) if worker.is_ending())
+    }
+
     /// It may wait for [`flush`](Shard::flush).
     pub fn give(&mut self, job: Job, desk: &mut Desk) {
         match &mut self.server {
@@ -94,6 +110,9 @@ impl Shard {
         *is_flushed = false;
         self.shared.work(|sockets| {
             sockets.handle_ready(token, ready, &mut desk.buffers);
+            if sockets.clients.has_many_hits() {
+                sockets.clients.report_hits();
+            }
             desk.inputs.extend(sockets.inputs());
         });
     }
@@ -124,6 +143,19 @@ impl Shard {
             desk.inputs.extend(sockets.inputs());
             outcome
         })
+    }
+
+    /// When this returns, the connection has had all its jobs, and the desk has all its inputs.
+    pub fn take_out(&mut self, id: ConnectionId, desk: &mut Desk) -> Option<Moving> {
+        let mut sockets = self.shared.lock();
+        if let Server::Worker(worker) = &mut self.server {
+            desk.inputs.extend(worker.take_inputs());
+            worker.take_jobs().for_each(|job| sockets.run(job, &mut desk.buffers));
+        }
+        sockets.flush();
+        let moving = sockets.clients.take_out(id);
+        desk.inputs.extend(sockets.inputs());
+        moving
     }
 
     pub fn take_busy_time(&self) -> Duration {

@@ -21,7 +21,8 @@ pub enum Job {
     Reply(RequestId, Reply),
     Close(ConnectionId, HangUp),
     CloseAll,
-    CloseStalled,
+    /// Closes stalled clients, and reports all hits.
+    Review,
     Send(Incarnation, Message),
     Dialled(Dial, io::Result<Box<Greeted>>),
     Answered(Box<Greeted>),
@@ -41,7 +42,10 @@ impl Sockets {
             Job::Reply(id, reply) => self.clients.handle_reply(id, reply),
             Job::Close(connection, why) => self.clients.hang_up(&[connection], why),
             Job::CloseAll => self.clients.close_all(),
-            Job::CloseStalled => self.clients.close_stalled(clock::now()),
+            Job::Review => {
+                self.clients.close_stalled(clock::now());
+                self.clients.report_hits();
+            }
             Job::Send(to, message) => self.links.send(to, message),
             Job::Dialled(dial, outcome) => self.links.handle_dialled(dial, outcome.map(|greeted| *greeted), buffers),
             Job::Answered(greeted) => self.links.handle_answered(*greeted, buffers),

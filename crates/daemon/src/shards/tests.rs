@@ -20,13 +20,17 @@ struct Bench {
     shards: Shards,
     mailbox: Mailbox,
     random: Random,
+    /// Those that keep moving to hit shards and back.
+    movers: Vec<ConnectionId>,
 }
 
 impl Bench {
     fn new(me: Incarnation) -> Bench {
         let mailbox = Mailbox::new().unwrap();
-        let shards = Shards::new(me, Layout { lendable: 3 }, BUFFER_BYTES, Poller::new().unwrap(), &mailbox).unwrap();
-        Bench { shards, mailbox, random: Random::new(me.host.0.into()) }
+        let shards =
+            Shards::new(me, Layout { lendable: 3, most_hit_shards: 2 }, BUFFER_BYTES, Poller::new().unwrap(), &mailbox)
+                .unwrap();
+        Bench { shards, mailbox, random: Random::new(me.host.0.into()), movers: Vec::new() }
     }
 
     fn connect(&mut self, disk: u64) -> (ConnectionId, UnixStream) {
@@ -42,6 +46,13 @@ impl Bench {
         let shards = &mut self.shards;
         let shard = self.random.below(shards.layout.lendable_shards().len() as u64) as usize;
         shards.make(if shards.shards[shard].is_lent() { Move::Recall(shard) } else { Move::Lend(shard) }).unwrap();
+        if let Some(&id) = self.movers.get(self.random.below(8) as usize) {
+            shards.move_reader(if shards.moved.contains_key(&id) {
+                Change::TakeBack(id)
+            } else {
+                Change::GiveThread(id)
+            });
+        }
         shards.flush();
         let (mut found, mut in_shard) = (Readiness::default(), Readiness::default());
         shards.desk.poller.wait(&mut found, false).unwrap();
@@ -88,6 +99,7 @@ fn a_clients_requests_come_once_and_in_order_and_each_gets_its_reply() {
     const REQUESTS: u64 = 200;
     let mut bench = Bench::new(A);
     let connected = Vec::from_iter((0..5).map(|disk| bench.connect(disk)));
+    bench.movers = connected.iter().skip(1).map(|(id, _)| *id).collect();
     let mut written: Map<ConnectionId, Vec<Block>> = connected.iter().map(|(id, _)| (*id, Vec::new())).collect();
     let guests = Vec::from_iter(connected.into_iter().map(|(_, it)| std::thread::spawn(|| play_guest(it, REQUESTS))));
     let all_writes = Vec::from_iter((0..REQUESTS).step_by(2).flat_map(|number| Block::split(&content(number))));
@@ -126,6 +138,7 @@ fn the_clients_of_all_shards_have_one_budget_and_are_all_found() {
     });
     // Two fill the budget, and the third gets the one piece that any connection may hold.
     assert_eq!(Vec::from_iter(taken), [128, 128, 32]);
+    bench.shards.move_reader(Change::GiveThread(guests[1].0));
     assert_eq!([0, 1, 2, 3].map(|token| bench.shards.has_client(Token(token))), [true, true, true, false]);
     assert_eq!(bench.shards.count_by_export()["vm"], 3);
     bench.shards.hang_up_on(Token(1));

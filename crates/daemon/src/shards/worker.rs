@@ -30,6 +30,14 @@ struct Channel {
     is_ending: AtomicBool,
 }
 
+impl Channel {
+    fn take_jobs(&self) -> impl Iterator<Item = Job> + use<> {
+        let jobs = self.jobs.take_all();
+        self.untaken_jobs.fetch_sub(jobs.iter().map(Vec::len).sum(), SeqCst);
+        jobs.into_iter().flatten()
+    }
+}
+
 /// The driver's end.
 pub struct Worker {
     channel: Arc<Channel>,
@@ -84,13 +92,31 @@ impl Worker {
         deliveries.into_iter().flatten()
     }
 
+    /// Under the shard's lock, these are all that have yet to run.
+    pub fn take_jobs(&mut self) -> impl Iterator<Item = Job> + use<> {
+        self.channel.take_jobs().chain(std::mem::take(&mut self.unposted))
+    }
+
+    /// It stops serving, so [`end`](Worker::end) must follow.
+    pub fn ask_to_end(&self) {
+        self.channel.is_ending.store(true, SeqCst);
+        self.channel.jobs.post(Vec::new());
+        self.thread.thread().unpark();
+    }
+
+    pub fn is_ending(&self) -> bool {
+        self.channel.is_ending.load(SeqCst)
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.thread.is_finished()
+    }
+
     /// Waits for the thread to end. Gives the inputs that were not taken, and the jobs that were not run.
     pub fn end(mut self) -> (impl Iterator<Item = Input>, impl Iterator<Item = Job>) {
         self.post();
+        self.ask_to_end();
         let Worker { channel, thread, .. } = self;
-        channel.is_ending.store(true, SeqCst);
-        channel.jobs.post(Vec::new());
-        thread.thread().unpark();
         thread.join().expect("a panic ends the daemon");
         (channel.deliveries.take_all().into_iter().flatten(), channel.jobs.take_all().into_iter().flatten())
     }
@@ -103,15 +129,14 @@ fn serve(shard: &SharedSockets, channel: &Channel, limits: Limits) -> io::Result
         for (token, ready) in found.iter().take_while(|_| wait_for_room(channel, limits)) {
             shard.work(|sockets| {
                 match token {
-                    JOBS_TOKEN => {
-                        for jobs in channel.jobs.take_all() {
-                            channel.untaken_jobs.fetch_sub(jobs.len(), SeqCst);
-                            jobs.into_iter().for_each(|job| sockets.run(job, &mut buffers));
-                        }
-                    }
+                    JOBS_TOKEN => channel.take_jobs().for_each(|job| sockets.run(job, &mut buffers)),
                     _ => sockets.handle_ready(token, ready, &mut buffers),
                 }
                 sockets.flush();
+                // A driver that is behind hears of fewer hits, so they never hold up its other work for long.
+                if sockets.clients.has_many_hits() && channel.deliveries.len() == 0 {
+                    sockets.clients.report_hits();
+                }
                 let inputs = Vec::from_iter(sockets.inputs());
                 if !inputs.is_empty() {
                     channel.deliveries.post(inputs);

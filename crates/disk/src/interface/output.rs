@@ -45,6 +45,12 @@ pub enum Output {
         image: Image,
         range: BlockRange,
     },
+    /// For the pool: a front end has answered a read of these blocks.
+    ImageHit {
+        disk: DiskId,
+        image: Image,
+        range: BlockRange,
+    },
     /// For the pool, whose answer goes to `handle_found`.
     Fetch {
         tag: u64,

@@ -76,7 +76,11 @@ impl<'a> Loading<'a> {
             return self.loaded;
         }
         self.forecast(|forecast| forecast.note_miss(self.disk.io.now()));
+        let before = self.loaded.blocks.len();
         self.take_from_pool().await;
+        if reason == Reason::GuestWaits {
+            self.disk.io.stats().blocks_from_remote += (self.loaded.blocks.len() - before) as u64;
+        }
         if self.lacking.is_empty() {
             return self.loaded;
         }

@@ -8,6 +8,7 @@ pub(crate) mod commands;
 pub(crate) mod detour;
 pub(crate) mod duty;
 pub(crate) mod errand;
+pub(crate) mod hits;
 pub(crate) mod home;
 mod image_copy;
 pub(crate) mod inherit;

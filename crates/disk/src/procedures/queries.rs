@@ -17,6 +17,7 @@ use crate::state::lease::LEASE_HELD;
 use crate::state::marks::needs_write_back;
 use blockpool_block::{Block, BlockRange, Fill, Incarnation, Survey};
 use blockpool_store::{Epoch, Position, Purpose, View};
+use futures::FutureExt;
 use futures::future::join_all;
 
 /// The array may fail a request that works the next time.
@@ -178,6 +179,11 @@ pub(crate) async fn as_owner(disk: &Disk, epoch: Epoch, query: &Query) -> Findin
 
 /// Ends once this host is known to have been the owner at some moment since the call (S2).
 pub(crate) async fn confirm_ownership(disk: &Disk, epoch: Epoch) {
+    confirm_ownership_since(disk, epoch, disk.io.serial()).await;
+}
+
+/// The same, for some moment since this serial number was drawn.
+pub(crate) async fn confirm_ownership_since(disk: &Disk, epoch: Epoch, mut since: u64) {
     if disk.state().owner_of(epoch).is_some_and(|owner| owner.head.is_alone) {
         return watch::confirm(disk, epoch).await;
     }
@@ -186,10 +192,11 @@ pub(crate) async fn confirm_ownership(disk: &Disk, epoch: Epoch) {
         loop {
             disk.leased.until(|| has_lease().then_some(())).await;
             if !disk.config.clock_may_stop
-                || Box::pin(disk.io.within(REPEAT_AFTER, hear_from_peers(disk, epoch))).await.is_some()
+                || Box::pin(disk.io.within(REPEAT_AFTER, share_question(disk, epoch, since))).await.is_some()
             {
                 return;
             }
+            since = disk.io.serial();
         }
     };
     let found = async {
@@ -207,6 +214,20 @@ pub(crate) async fn confirm_ownership(disk: &Disk, epoch: Epoch) {
 
 fn peers_of(disk: &Disk, epoch: Epoch) -> Vec<Incarnation> {
     disk.state().owner_of(epoch).map_or_else(Vec::new, |owner| owner.head.peers().to_vec())
+}
+
+/// One question serves all reads that came before it was sent.
+fn share_question(disk: &Disk, epoch: Epoch, since: u64) -> impl Future<Output = ()> + use<> {
+    let state = &mut *disk.state();
+    let last = state.owner_of(epoch).and_then(|owner| owner.question.as_ref());
+    last.filter(|(asked, _)| *asked > since).and_then(|(_, question)| question.upgrade()).unwrap_or_else(|| {
+        let handle = disk.clone();
+        let question = async move { hear_from_peers(&handle, epoch).await }.boxed_local().shared();
+        if let Some(owner) = state.owner_of(epoch) {
+            owner.question = question.downgrade().map(|question| (disk.io.serial(), question));
+        }
+        question
+    })
 }
 
 /// Ends only if there are peers, and each says that its log is unsealed. That needs no clock: a takeover seals one (S6).

@@ -1,10 +1,10 @@
 //! Takes a client's requests (A3 to A5), and answers them.
 
 use super::boots;
-use super::queries::{confirm_ownership, query, reaches_home_alone, read};
+use super::queries::{confirm_ownership_since, query, reaches_home_alone, read};
 use super::read_ahead;
 use super::stored::Gathering;
-use super::{snapshots, writes};
+use super::{hits, snapshots, writes};
 use crate::interface::client::{ConnectionId, Export, HangUp, Reply, Request, RequestId, blocks_of};
 use crate::interface::head::Switches;
 use crate::interface::message::{Finding, MESSAGE_BLOCKS, Query};
@@ -61,8 +61,17 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, export: Export) {
             Premise::Holds { content_since, is_size_known: guessed_size.is_none(), pin }
         };
         premise.review(state.head().expect("a head has just been learnt"));
-        let mut connection =
-            Connection { access, premise, has_departed: false, writes, written_to: 0, ranges, tasks, snapshot };
+        let mut connection = Connection {
+            access,
+            premise,
+            has_departed: false,
+            writes,
+            written_to: 0,
+            ranges,
+            tasks,
+            snapshot,
+            subscription: None,
+        };
         if let Some(sizes) = guessed_size {
             connection
                 .tasks
@@ -227,13 +236,20 @@ fn answer_once_confirmed(
     (epoch, range): (Epoch, BlockRange),
     find: impl AsyncFnOnce(&Disk) -> Option<Vec<Block>> + 'static,
 ) {
+    let came = disk.io.serial();
     spawn_reading(disk, state, id, async move |disk| {
         let has_ended = disk.until(|state| state.owner_of(epoch).is_none().then_some(false));
-        let is_current = race(confirm_ownership(disk, epoch).map(|()| true), has_ended);
+        let is_current = race(confirm_ownership_since(disk, epoch, came).map(|()| true), has_ended);
         let (found, is_current) = futures::future::join(find(disk), is_current).await;
         let blocks = if is_current { found } else { Box::pin(read(disk, range)).await };
         blocks.map_or(Reply::Failed, Reply::Blocks)
     });
+}
+
+fn may_read_at_once(disk: &Disk, state: &State, connection: ConnectionId) -> bool {
+    state.owner.as_ref().is_some_and(|owner| state.has_lease(disk, owner.head.epoch))
+        && !state.awaits_replacement()
+        && state.connections.get(&connection).is_some_and(Connection::may_be_served)
 }
 
 /// With a lease, what is in memory is answered at once.
@@ -241,19 +257,20 @@ fn begin_read(disk: &Disk, state: &mut State, id: RequestId, range: BlockRange) 
     if let Some(owner) = &mut state.owner {
         read_ahead::note_need(disk, owner, &range);
     }
-    if let Some(owner) = state.owner.as_ref().filter(|owner| state.has_lease(disk, owner.head.epoch))
-        && !state.awaits_replacement()
-        && state.connections.get(&id.connection).is_some_and(Connection::may_be_served)
-        && let Some(view) = owner.view().filter(|view| range.end <= view.description().blocks())
+    if may_read_at_once(disk, state, id.connection)
+        && let Some(owner) = &mut state.owner
+        && let Some(view) = &owner.view().filter(|view| range.end <= view.description().blocks()).cloned()
     {
         let (epoch, in_log) = (owner.head.epoch, owner.log.read(range.clone()));
-        let from_log = in_log.iter().flatten().count() as u64;
         let mut gathering = Gathering::new(range.start, in_log);
-        if !gathering.is_whole()
-            && let Some(extents) =
-                view.locate_cached(range.clone()).inspect(|it| boots::note_read(disk, &mut state.boot, it))
-            && let [Extent { range: lacking, content: Content::Unwritten }] =
-                &gathering.fill_from_memory(disk, state.stay, view, extents)[..]
+        let from_log = gathering.count();
+        let extents = if gathering.is_whole() { None } else { view.locate_cached(range.clone()) };
+        extents.iter().for_each(|extents| boots::note_read(disk, &mut state.boot, extents));
+        let needed = extents.map_or(Vec::new(), |it| gathering.fill_from_memory(disk, state.stay, view, it));
+        if let Some(subscription) = &state.connections[&id.connection].subscription {
+            hits::publish(disk, owner, subscription, &gathering, &needed);
+        }
+        if let [Extent { range: lacking, content: Content::Unwritten }] = &needed[..]
             && gathering.is_empty()
             && *lacking == range
         {
@@ -273,6 +290,7 @@ fn begin_read(disk: &Disk, state: &mut State, id: RequestId, range: BlockRange) 
         }
         if gathering.is_whole() {
             disk.io.stats().blocks_from_log += from_log;
+            disk.io.stats().blocks_from_local += gathering.count() - from_log;
             let blocks = gathering.finish()?;
             match disk.config.clock_may_stop {
                 true => answer_once_confirmed(disk, state, id, (epoch, range), async move |_| Some(blocks)),

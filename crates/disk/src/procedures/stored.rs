@@ -31,6 +31,15 @@ impl Gathering {
         self.blocks.iter().all(Option::is_some)
     }
 
+    pub fn get(&self, addr: BlockAddr) -> Option<Block> {
+        self.blocks[(addr - self.start) as usize].clone()
+    }
+
+    /// How many of its blocks it has.
+    pub fn count(&self) -> u64 {
+        self.blocks.iter().flatten().count() as u64
+    }
+
     pub fn is_empty(&self) -> bool {
         self.blocks.iter().all(Option::is_none)
     }
@@ -85,8 +94,9 @@ impl Gathering {
         }
         let extents = view.locate(&Array::of(disk), self.range(), Purpose::GuestRead).await;
         boots::note_read(disk, &mut disk.state().boot, &extents);
-        let stay = disk.state().stay;
+        let (stay, before) = (disk.state().stay, self.count());
         let needed = self.fill_from_memory(disk, stay, view, extents).into_iter();
+        disk.io.stats().blocks_from_local += self.count() - before;
         let (unwritten, own): (Vec<_>, Vec<_>) = needed.partition(|extent| extent.content == Content::Unwritten);
         // The image's version of a block that the log has may be only on the array, which may be down.
         let unwritten = Vec::from_iter(unwritten.into_iter().flat_map(|extent| self.lacking_runs(extent.range)));

@@ -3,6 +3,7 @@
 use crate::interface::client::blocks_of;
 use crate::runtime::io::Task;
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Map, Standing, Time, Token};
+use blockpool_hits::Subscription;
 use blockpool_store::{Position, View};
 use bytes::Bytes;
 use futures::lock::Mutex;
@@ -28,6 +29,8 @@ pub(crate) struct Connection {
     /// Its reads and flushes that wait. They end with it.
     pub tasks: Map<u64, Task>,
     pub snapshot: Option<Rc<SnapshotReader>>,
+    /// If its front end answers hits (S17).
+    pub subscription: Option<Subscription>,
 }
 
 pub(crate) struct SnapshotReader {

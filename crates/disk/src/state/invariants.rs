@@ -37,6 +37,15 @@ impl State {
                 require(is_right, "A4: a connection's right to write follows the head")?;
             }
         }
+        if let Some(publication) = self.owner.as_ref().and_then(|owner| owner.publication.as_ref()) {
+            let is_readable = self.serving().and_then(Owner::view).is_some() && !self.awaits_replacement();
+            require(is_readable, "S17: only a disk that may be read is published")?;
+            for connection in self.connections.values() {
+                let is_subscribed = connection.subscription.as_ref().is_some_and(|it| publication.is_read_by(it));
+                let may_read = connection.may_be_served() && !connection.is(Standing::Revoked);
+                require(may_read || !is_subscribed, "S17: only a connection that may read has hits")?;
+            }
+        }
         require(self.home_waiters <= self.waiters, "whoever waits for a write-back waits for the array")
     }
 }

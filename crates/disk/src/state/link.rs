@@ -59,8 +59,9 @@ impl Link {
         self.term
     }
 
-    pub fn has_lease(&self, now: Time, term: u64) -> bool {
-        self.term == term && now < self.leased_until
+    /// For the logs that it has opened in this term.
+    pub fn lease_end(&self, term: u64) -> Time {
+        if self.term == term { self.leased_until } else { Time::default() }
     }
 
     /// The logs that the reply revokes must have been sealed. A lease counts from when it was asked for.

@@ -235,6 +235,20 @@ impl Log {
         runs.take(SURVEYED_ENTRIES).collect()
     }
 
+    /// The parts of the range that it has no write for.
+    pub fn gaps(&self, mut rest: BlockRange) -> impl Iterator<Item = BlockRange> {
+        std::iter::from_fn(move || {
+            while !rest.is_empty() {
+                let (end, fill) = self.first_run(rest.clone());
+                let start = std::mem::replace(&mut rest.start, end);
+                if fill == Fill::Below {
+                    return Some(start..end);
+                }
+            }
+            None
+        })
+    }
+
     fn first_run(&self, BlockRange { start, mut end }: BlockRange) -> (BlockAddr, Fill) {
         for cut in self.cuts.iter().rev() {
             if let Some((_, entry)) = cut.overlapping(start..start + 1).next() {

@@ -1,6 +1,6 @@
 //! A disk on the host that numbers its writes, from the start of that host's takeover until it is sealed.
 
-use super::log::Log;
+use super::log::{Log, Piece};
 use super::marks::{Mark, Marks};
 use super::mirror::Sealed;
 use super::shared::Shared;
@@ -12,8 +12,10 @@ use crate::policy::admission::Allowance;
 use crate::policy::forecast::Forecast;
 use crate::runtime::io::Task;
 use blockpool_block::{Block, BlockAddr, Time};
+use blockpool_hits::Publication;
 use blockpool_store::{Change, Position, Prepared, View};
 use futures::channel::oneshot;
+use futures::future::{LocalBoxFuture, WeakShared};
 use std::collections::{BTreeMap, VecDeque};
 
 pub(crate) struct Owner {
@@ -22,6 +24,8 @@ pub(crate) struct Owner {
     pub stream: Stream,
     /// The committed writes above its mark.
     pub log: Log,
+    /// What other threads may answer reads from. It ends before any block changes other than by a commit (S17).
+    pub publication: Option<Publication>,
     /// None until the base has been opened.
     pub marks: Option<Marks>,
     /// The pieces up to this one are logged without waiting for the interval.
@@ -34,7 +38,7 @@ pub(crate) struct Owner {
     pub logged_at: Time,
     pub alterations: VecDeque<Alteration>,
     /// A reset or revert is being written or doesn't count yet, so nothing may be read (D12).
-    pub is_replacing: bool,
+    is_replacing: bool,
     /// A try at a change may be the last thing in the folder, where a reopen would find it (S10).
     pub has_stray_change: bool,
     pub upkeep: Upkeep,
@@ -46,6 +50,8 @@ pub(crate) struct Owner {
     pub swept: Option<Position>,
     /// The content of blocks that the log lacks and that writes cover in part.
     pub bases: BTreeMap<BlockAddr, Base>,
+    /// The last question whether its peers are unsealed, while any read waits for it. The serial is from before it was sent.
+    pub question: Option<(u64, WeakShared<LocalBoxFuture<'static, ()>>)>,
     pub forecast: Forecast,
     /// Newest first.
     pub reads_ahead: VecDeque<Task>,
@@ -92,6 +98,7 @@ impl Owner {
         Owner {
             head,
             log: Log::default(),
+            publication: None,
             marks: None,
             // Inherited writes have waited already, and a disk that keeps moving must still be logged.
             hurried: stream.inherited(),
@@ -107,6 +114,7 @@ impl Owner {
             is_begun: false,
             swept: None,
             bases: BTreeMap::new(),
+            question: None,
             forecast: Forecast::default(),
             reads_ahead: VecDeque::new(),
             allowance: Allowance::default(),
@@ -137,10 +145,27 @@ impl Owner {
     pub fn commit(&mut self, now: Time, complete: &mut Vec<RequestId>) -> bool {
         let before = (self.log.cuts(), self.stream.committed() < self.stream.inherited());
         while let Some((sequence, Pending { piece, parts })) = self.stream.commit_next() {
+            self.withdraw(&piece);
             self.log.append(now, sequence, piece);
             complete.extend(completed(parts));
         }
         before != (self.log.cuts(), self.stream.committed() < self.stream.inherited())
+    }
+
+    fn withdraw(&mut self, piece: &Piece) {
+        let Some(publication) = self.publication.as_ref().filter(|_| !planted!(CommitKeepsHits)) else { return };
+        let ranges = piece.entries().iter().map(|(range, _)| range.clone());
+        if ranges.clone().map(|range| range.end - range.start).sum::<u64>() <= Publication::LONGEST_WITHDRAWAL_BLOCKS {
+            publication.withdraw(ranges);
+        } else {
+            self.publication = None;
+        }
+    }
+
+    /// Nothing is read from now on, or may be again (D12).
+    pub fn set_replacing(&mut self, is_replacing: bool) {
+        self.is_replacing = is_replacing;
+        self.publication.take_if(|_| is_replacing);
     }
 
     /// After the flush (S3).

@@ -141,13 +141,18 @@ impl Stream {
     }
 
     pub fn has_lease_at(&self, shared: &Shared, time: Time) -> bool {
-        let is_leased = |follower: &Follower| {
-            follower.answer.is_some_and(|(_, term)| shared.link(follower.host).has_lease(time, term))
-        };
+        time < self.lease_end(shared)
+    }
+
+    /// Only a seal brings it forward.
+    pub fn lease_end(&self, shared: &Shared) -> Time {
+        let ends = self.followers.iter().map(|follower| {
+            follower.answer.map_or(Time::default(), |(_, term)| shared.link(follower.host).lease_end(term))
+        });
         if planted!(LeaseFromOnePeer) {
-            return self.followers.iter().any(is_leased);
+            return ends.max().unwrap_or_default();
         }
-        !self.is_alone && self.followers.iter().all(is_leased)
+        if self.is_alone { Time::default() } else { ends.min().unwrap_or(Time { nanos: u64::MAX }) }
     }
 
     /// Whether the peer has since forgotten that it held this log.

@@ -12,6 +12,7 @@ mod damage;
 mod failing_array;
 mod fences;
 mod full;
+mod hits;
 mod isolation;
 mod known_limits;
 mod lost_path;

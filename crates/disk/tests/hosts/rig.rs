@@ -75,13 +75,17 @@ impl Rig {
     }
 
     pub fn start_hosts(hosts: &[usize], replicas: usize, run: u32) -> Rig {
+        Rig::with_clocks(hosts, replicas, run, false)
+    }
+
+    pub fn with_clocks(hosts: &[usize], replicas: usize, run: u32, clock_may_stop: bool) -> Rig {
         let stores: Vec<Store> = hosts.iter().copied().map(Store::new).collect();
         let start = |(host, store): (usize, &Store)| {
             let config = Config {
                 me: Incarnation { run, ..incarnation(host) },
                 replicas,
                 log_interval: Duration::from_secs(5),
-                clock_may_stop: false,
+                clock_may_stop,
                 seed: u64::from(run - 1) << 32 | host as u64,
                 time_of_day: Duration::ZERO,
                 store: Settings { codec: Codec::Raw, ..Settings::default() },
@@ -243,7 +247,9 @@ impl Rig {
                 blocks.iter().for_each(|block| _ = self.stores[host].insert(block, Role::Cached));
             }
             Output::Keep(_) | Output::Overwritten(_) | Output::CancelRead { .. } | Output::CancelImageRead { .. } => {}
-            Output::ReadImage { .. } | Output::SurveyImage { .. } => unreachable!("these disks are no clones"),
+            Output::ReadImage { .. } | Output::SurveyImage { .. } | Output::ImageHit { .. } => {
+                unreachable!("these disks are no clones")
+            }
         }
     }
 

@@ -53,6 +53,9 @@ pub struct Up {
     /// Let the hosts load images by themselves, as they do outside the lab
     #[arg(long)]
     prewarm: bool,
+    /// Let the hosts trust their clocks, as they do outside a VM
+    #[arg(long)]
+    bare_metal: bool,
     /// Put each process in a network namespace, so that it can be cut off (needs root)
     #[arg(long)]
     namespaces: bool,
@@ -83,7 +86,7 @@ impl Up {
             failure_domains: self.failure_domains,
             sharing: !self.no_sharing,
             prewarm: self.prewarm,
-            is_bare_metal: false,
+            is_bare_metal: self.bare_metal,
             namespaces: self.namespaces,
             settings: self.settings,
             programs: self.programs,

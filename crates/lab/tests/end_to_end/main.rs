@@ -25,6 +25,7 @@ mod folders;
 mod formats;
 mod guide;
 mod health;
+mod hits;
 mod holes;
 mod identity;
 mod in_and_out;

@@ -370,7 +370,7 @@ impl<A> Site<A> {
             guessed_content: None,
             pinned_writer: None,
         };
-        self.tell(to, Input::Connect { connection, export: Export::Disk(Box::new(export)) });
+        self.tell(to, Input::Connect { connection, export: Export::Disk(Box::new(export)), hits: None });
     }
 
     /// Gives a host an input from a client or an operator. The reply bears all of the socket's delay.

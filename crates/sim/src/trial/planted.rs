@@ -43,6 +43,11 @@ pub fn hunt(bug: Bug, seeds: Range<u64>, threads: usize, enough: usize) -> Findi
 fn of_other(bug: block::Bug) -> (Scene, &'static [Verdict]) {
     use {Scene::*, Verdict::*, block::Bug::*};
     match bug {
+        LeaseUnchecked => (Deposed, &[StaleRead]),
+        EntriesOutlivePublication => (Chaos, &[StaleRead]),
+        TicketOutlivesBlock => (Chaos, &[NeverHad]),
+        // A trial's hit takes no time. The tests of `blockpool_hits` plant these.
+        VersionBeforeWithdrawal | VersionUnchecked => (Chaos, &[]),
         DetachHandsOver => (Chaos, &[VmDetached]),
         PoolTrustsFetchedBlocks | PoolMapsWrongAddress | PoolServesZerosOnError | PoolSharesMapsOfImages => {
             (Chaos, &[NeverHad])
@@ -70,7 +75,7 @@ fn of_disk(bug: disk::Bug) -> (Scene, &'static [Verdict]) {
             (Chaos, LOST_WRITE)
         }
         ReadWithoutLease | LeaseFromOnePeer | SealSkipsLease | SealedPeerLeases => (Deposed, &[StaleRead]),
-        ClosedReadUnconfirmed => (Chaos, &[StaleRead]),
+        ClosedReadUnconfirmed | CommitKeepsHits | PublishedOverLog => (Chaos, &[StaleRead]),
         CountsOnFlush => (Deposed, &[DurableLost, NeededMissing, SnapshotLost]),
         NoWitness => (GoingBack, &[StaleRead]),
         DropCandidate | SealedHolderWaits | NeverCloses => (Chaos, &[Stuck]),

@@ -120,7 +120,7 @@ impl Client {
         self.stream.write_all(bytes)
     }
 
-    fn take(&mut self, length: usize) -> io::Result<Vec<u8>> {
+    pub fn take(&mut self, length: usize) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; length];
         self.stream.read_exact(&mut bytes)?;
         Ok(bytes)

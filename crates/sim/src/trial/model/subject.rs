@@ -61,6 +61,7 @@ pub(crate) enum Role {
 pub(crate) struct Connection {
     pub guest: usize,
     pub host: Incarnation,
+    pub hits: blockpool_host::HitReader,
     /// Requests arrive in order, so none before this.
     pub next_arrival: Time,
     /// Of the last write that was acknowledged.

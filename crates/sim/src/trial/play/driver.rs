@@ -3,9 +3,9 @@
 use super::world::{Finished, World};
 use crate::trial::model::node::{Node, Process};
 use crate::trial::model::verdict::{Checked, Verdict};
-use blockpool_block::{BLOCK_BYTES, DiskId, FolderReply, Incarnation, Time};
-use blockpool_disk::Command;
-use blockpool_host::{Config, Host, Input, Output, Status};
+use blockpool_block::{BLOCK_BYTES, DiskId, FolderReply, Incarnation, Time, mix};
+use blockpool_disk::{Command, ConnectionId, Reply, Request, RequestId, blocks_of};
+use blockpool_host::{Config, Export, HitReader, Hits, Host, Input, Output, Status};
 use blockpool_store::{Codec, Settings};
 use std::time::Duration;
 
@@ -82,6 +82,31 @@ impl World {
 
     pub fn give_at(&mut self, at: Time, id: Incarnation, input: Input) {
         self.at(at, move |world| Ok(world.give(id, input)));
+    }
+
+    /// Three connections in four have a front end that answers hits.
+    pub fn connect_to_host(&mut self, host: Incarnation, connection: ConnectionId, export: Export) -> HitReader {
+        let reader = HitReader::default();
+        let hits = Some(reader.clone()).filter(|_| !mix(connection.0).is_multiple_of(4));
+        self.give(host, Input::Connect { connection, export, hits });
+        reader
+    }
+
+    /// A front end has a thread of its own, so it answers hits also while its host's driver stands still (S17).
+    pub fn request_at(&mut self, at: Time, host: Incarnation, reader: HitReader, id: RequestId, request: Request) {
+        self.at(at, move |world| {
+            if let Request::Read { offset, length } = request
+                && let range = blocks_of(offset, length.into())
+                && let Some(blocks) = reader.read(range.clone(), || world.nodes[host.host.0 as usize].clock(world.now))
+            {
+                let mut hits = Hits::default();
+                hits.add(id.connection, range, &blocks);
+                world.give(host, Input::Hits(hits));
+                world.count("read answered by a front end");
+                return world.handle_reply(id, Reply::Blocks(blocks));
+            }
+            Ok(world.give(host, Input::Request { id, request }))
+        });
     }
 
     fn wake(&mut self, id: Incarnation, at: Time) {

@@ -63,18 +63,19 @@ impl World {
         self.process(host)?;
         let connection = ConnectionId(self.serial());
         self.trace(|| format!("guest {guest} opens {connection:?}"));
+        let hits = self.connect_to_host(host, connection, blockpool_host::Export::Disk(Box::new(export)));
         self.connections.insert(
             connection,
             Connection {
                 guest,
                 host,
+                hits,
                 next_arrival: self.now,
                 last_write_asked_at: Time::default(),
                 open: Default::default(),
             },
         );
         self.guests[guest].connection = Some(connection);
-        self.give(host, Input::Connect { connection, export: blockpool_host::Export::Disk(Box::new(export)) });
         Some(connection)
     }
 
@@ -157,8 +158,8 @@ impl World {
         let link = self.connections.get_mut(&connection).expect("the connection is open");
         link.open.insert(id.cookie, (self.now, asked));
         link.next_arrival = link.next_arrival.max(earliest);
-        let (at, host) = (link.next_arrival, link.host);
-        self.give_at(at, host, Input::Request { id, request });
+        let (at, host, hits) = (link.next_arrival, link.host, link.hits.clone());
+        self.request_at(at, host, hits, id, request);
     }
 
     pub fn handle_reply(&mut self, id: RequestId, reply: Reply) -> Checked {

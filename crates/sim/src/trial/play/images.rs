@@ -39,9 +39,9 @@ impl World {
             self.give(host, Input::Images(images));
         }
         let (offset, length) = (start * BLOCK_BYTES as u64, (range.end - start) as u32 * BLOCK_BYTES as u32);
-        self.give(host, Input::Connect { connection, export: Export::Image(image) });
+        let hits = self.connect_to_host(host, connection, Export::Image(image));
         let (id, at) = (RequestId { connection, cookie: 0 }, self.now + self.dice.millis(0.02, 100.0));
-        self.give_at(at, host, Input::Request { id, request: Request::Read { offset, length } });
+        self.request_at(at, host, hits, id, Request::Read { offset, length });
         self.trace(|| format!("{connection:?} reads {range:?} of image {number} on {host:?}"));
         self.image_reads.insert(connection, ImageRead { host, image: number, range, asked_at: self.now });
         Ok(())
