@@ -6,7 +6,6 @@
 mod admission;
 mod announcing;
 mod arrival;
-mod boot;
 mod departure;
 mod disk_xml;
 mod domain;
@@ -40,8 +39,6 @@ use disk_xml::DiskXml;
 use domain::Uuid;
 use files::Files;
 use std::path::{Path, PathBuf};
-
-pub use boot::let_libvirt_start_in_time;
 
 #[derive(Subcommand)]
 pub enum Command {
