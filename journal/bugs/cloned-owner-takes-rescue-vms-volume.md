@@ -5,5 +5,7 @@ The stopped VM is cloned while the rescue VM's daemon restarts. That task takes 
 
 **Cause.** `activate` (proxmox/activation.rs) goes ahead on silence on the node of the VM that the volume is named after, since HA may have moved that VM there from a dead node.
 
-**Open.** The script of this name shows it. No fix was built. The missing fact is whether a VM of the silent node still has the volume in its configuration, and the plug-in reads only its own node's.
-Refusing on every silence would stop the backups and clones of a VM that HA has moved.
+**Fix.** The missing fact was whether a VM of another node has the volume as a drive, and /etc/pve/nodes has that on every node. If one does, the task goes ahead only once the volume is known to be unused.
+Refusing on every silence would have stopped the backups and clones of a VM that HA has moved.
+
+**Test.** The script of this name. Its stand-in for Proxmox had no /etc/pve/nodes, and got one.

@@ -57,8 +57,8 @@ pub async fn activate(site: &Site, node: &Node, volume: &Volume, purpose: Purpos
                 bail!("VM {vm} has lost volume {volume}; stop it, and start it afresh");
             }
             let is_configured = !node.users_of(volume)?.is_empty();
-            // Only a VM that Proxmox has moved here shows that its former node is off.
-            if !is_configured || !node.vms()?.contains(&volume.name.owner) {
+            // Only a VM that Proxmox has moved here shows that its former node is off, and only if no other has the volume.
+            if !is_configured || !node.vms()?.contains(&volume.name.owner) || node.is_drive_elsewhere(volume)? {
                 operator.ensure_known_unused(disk, &operator.head_of(disk).await?).await?;
             }
             // Several tasks may copy a stopped VM's volume at once. The VM gets a token of its own when it starts.

@@ -11,6 +11,8 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 const CONFIGURATIONS: &str = "etc/pve/qemu-server";
+/// The first is a link to this node's folder in here.
+const NODES: &str = "etc/pve/nodes";
 const RUNNING: &str = "run/qemu-server";
 
 pub struct Node(PathBuf);
@@ -28,17 +30,28 @@ impl Node {
 
     /// Fails while /etc/pve is not mounted, which must not look as if all VMs had left.
     pub fn vms(&self) -> Result<BTreeSet<VmId>> {
-        let folder = self.0.join(CONFIGURATIONS);
-        let entries = fs::read_dir(&folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-        let entries = entries.with_context(|| format!("can't list the VMs in {}", folder.display()))?;
-        Ok(entries.iter().filter_map(|entry| entry.file_name().to_str()?.strip_suffix(".conf")?.parse().ok()).collect())
+        vms_in(&self.0.join(CONFIGURATIONS))
     }
 
     /// It is empty if the VM has left.
     pub fn configuration(&self, vm: VmId) -> Result<Configuration> {
-        let path = self.0.join(CONFIGURATIONS).join(format!("{vm}.conf"));
-        let bytes = unless_missing(&path, fs::read(&path))?.unwrap_or_default();
-        Ok(Configuration(String::from_utf8_lossy(&bytes).into()))
+        Configuration::read(&self.0.join(CONFIGURATIONS), vm)
+    }
+
+    /// Whether a VM of another node has it as a drive. That one may be running.
+    pub fn is_drive_elsewhere(&self, volume: &Volume) -> Result<bool> {
+        let (nodes, own) = (self.0.join(NODES), self.vms()?);
+        for node in unless_missing(&nodes, fs::read_dir(&nodes))?.into_iter().flatten() {
+            let folder = node?.path().join("qemu-server");
+            if folder.try_exists()? {
+                for vm in vms_in(&folder)?.difference(&own) {
+                    if Configuration::read(&folder, *vm)?.without_snapshots().uses(volume) {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// They need not be the VM that the volume is named after.
@@ -127,7 +140,19 @@ impl Node {
     }
 }
 
+fn vms_in(folder: &Path) -> Result<BTreeSet<VmId>> {
+    let entries = fs::read_dir(folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let entries = entries.with_context(|| format!("can't list the VMs in {}", folder.display()))?;
+    Ok(entries.iter().filter_map(|entry| entry.file_name().to_str()?.strip_suffix(".conf")?.parse().ok()).collect())
+}
+
 impl Configuration {
+    fn read(folder: &Path, vm: VmId) -> Result<Configuration> {
+        let path = folder.join(format!("{vm}.conf"));
+        let bytes = unless_missing(&path, fs::read(&path))?.unwrap_or_default();
+        Ok(Configuration(String::from_utf8_lossy(&bytes).into()))
+    }
+
     pub fn uses(&self, volume: &Volume) -> bool {
         let settings = self.0.lines().filter(|line| !line.starts_with('#') && !line.starts_with("unused"));
         let mut options = settings.filter_map(|line| line.split_once(':')).flat_map(|(_, value)| value.split(','));
