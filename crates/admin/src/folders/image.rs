@@ -4,7 +4,7 @@ use super::BLOCK;
 use super::storage::Storage;
 use anyhow::{Context, Result, ensure};
 use blockpool_block::{Block, BlockRange, Fingerprint, Image, Volume, VolumeName};
-use blockpool_pool::index::{self, Builder, Layout, NO_BLOCK, Node};
+use blockpool_pool::index::{self, Builder, ENTRIES, Layout, NO_BLOCK, Node};
 use blockpool_store::Error;
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -67,14 +67,26 @@ impl CheckedImage {
         OptionFuture::from(image.map(|image| CheckedImage::open(storage, image))).await.transpose()
     }
 
-    /// Reads all of it. No range is longer than a page.
+    /// Reads all of it, but for the holes that its index lists as zeros. No range is longer than a page.
     pub async fn bad_blocks(&self) -> Vec<BlockRange> {
         let bad_in = async |page| {
             let blocks = self.layout.blocks_of(page).zip(self.page(page).await);
             let bad = Vec::from_iter(blocks.filter_map(|(at, block)| block.is_err().then_some(at)));
             Vec::from_iter(bad.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[run.len() - 1] + 1))
         };
-        stream::iter(0..self.layout.pages()).map(bad_in).buffered(PAGES_AT_ONCE as usize).concat().await
+        let pages = stream::unfold(0, async |page| self.next_worth_reading(page).await.map(|page| (page, page + 1)));
+        pages.map(bad_in).buffered(PAGES_AT_ONCE as usize).concat().await
+    }
+
+    /// The first page from this one on that the index or the volume has data in.
+    async fn next_worth_reading(&self, first: u64) -> Option<u64> {
+        if *self.pieces.get(first as usize)? != Fingerprint::ZERO {
+            return Some(first);
+        }
+        // The read that follows reports any error.
+        let Ok(data) = self.storage.next_data(&self.volume, first * ENTRIES * BLOCK).await else { return Some(first) };
+        let data = data.map_or(u64::MAX, |offset| offset / (ENTRIES * BLOCK));
+        (first..self.layout.pages()).find(|page| *page >= data || self.pieces[*page as usize] != Fingerprint::ZERO)
     }
 
     /// The index's file, if any of its blocks is bad. A command does without those, but a host may not.
