@@ -44,7 +44,7 @@ pub use names::claims::is_lost_name;
 pub use names::disk_names::Readers;
 pub use names::image_names::NameReuse;
 pub use names::limits::parse_size;
-pub(crate) use on_array::{ARRAY_ANSWERS_WITHIN, on_array};
+pub(crate) use on_array::{ARRAY_ANSWERS_WITHIN, on_array, unless_array_fails};
 pub use operator::Operator;
 pub(crate) use operator::no_such_disk;
 pub use site::array::init_array;

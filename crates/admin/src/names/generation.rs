@@ -13,7 +13,7 @@ impl Operator {
     pub async fn changing_names<T>(self, command: impl AsyncFnOnce(Operator) -> Result<T>) -> Result<T> {
         let generation = self.generation();
         generation.check(ARRAY_ANSWERS_WITHIN).await?;
-        let outcome = command(self).await;
+        let outcome = crate::unless_array_fails(&self.array.clone(), command(self)).await;
         if generation.etcd.has_changed_names() {
             // The command's outcome stands. The next change raises the number, if this fails.
             _ = generation.check_and_raise(ARRAY_ANSWERS_WITHIN).await;

@@ -67,6 +67,14 @@ pub(super) enum AnyPieces<'a> {
 }
 
 impl Source<'_> {
+    /// A folder's reads fail by themselves.
+    pub async fn unless_array_fails<T>(self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        match self {
+            Source::Cluster(operator) => crate::unless_array_fails(&operator.array, work).await,
+            Source::Folder(..) => work.await,
+        }
+    }
+
     pub(super) async fn open(self, name: &str, snapshot: Option<&str>, tolerance: Tolerance) -> Result<StoredDisk> {
         self.open_for(Reach::Content, name, snapshot, tolerance).await
     }

@@ -107,10 +107,12 @@ pub async fn run(config: &Path, command: ReadingCommand) -> Result<()> {
     match command {
         ReadingCommand::Export { name, file, snapshot, tolerance, .. } => {
             let (snapshot, tolerance) = (snapshot.as_deref(), tolerance.into());
-            export_disk(Moment { source, name: &name, snapshot, tolerance, bars: Bars::Shown }, &file).await
+            let moment = Moment { source, name: &name, snapshot, tolerance, bars: Bars::Shown };
+            source.unless_array_fails(export_disk(moment, &file)).await
         }
         ReadingCommand::Check { names, json, .. } => {
-            let checked = check_disks(source, &names, Bars::Shown).await;
+            let checked =
+                source.unless_array_fails(async { Ok(check_disks(source, &names, Bars::Shown).await) }).await?;
             match json {
                 true => _ = print::json(&checked),
                 false => checked.iter().for_each(|disk| _ = print::text(&print::one_line(&disk.to_string()))),
