@@ -2,7 +2,7 @@
 
 use super::arguments::HostOptions;
 use super::invitation::Invitation;
-use super::machine::{Machine, ensure_same};
+use super::machine::{Machine, ensure_etcd_can_join, ensure_same};
 use super::services;
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::Array;
@@ -30,7 +30,14 @@ pub async fn join(token: &JoinToken, address: Option<IpAddr>, options: &HostOpti
     services::start(services::ETCD)?;
     services::start(services::DAEMON)?;
     etcd.release_host_name(name, managed.address).await?;
-    let members = services::wait_for_members(managed, &etcd).await?;
+    let members = services::wait_for_members(managed, &etcd).await;
+    // It is no reason to refuse beforehand: the host may need no seat, or etcd may still have an older member.
+    if members.is_err()
+        && let Ok(version) = etcd.version().await
+    {
+        ensure_etcd_can_join(&version).context("this host can't become a member of etcd")?;
+    }
+    let members = members?;
     let advice = if members < VOTERS { " Join a third host, or etcd stops when either of these does." } else { "" };
     Ok(format!("{name} has joined, and etcd has {members} members.{advice}"))
 }

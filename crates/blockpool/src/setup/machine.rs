@@ -89,7 +89,7 @@ impl Machine {
                 format!("can't listen on {port}; check --address, and that no other program uses it")
             })?;
         }
-        check_etcd()?;
+        ensure_etcd_is_at_least(OLDEST_ETCD)?;
         ensure_mounted(&options.array)?;
         Array::new(&config.array, None).check_mount().await?;
         Ok(config)
@@ -189,17 +189,26 @@ pub fn ensure_same(
     Ok(())
 }
 
-fn check_etcd() -> Result<()> {
+/// etcd takes no member of an earlier minor version.
+pub fn ensure_etcd_can_join(theirs: &str) -> Result<()> {
+    let Some(&minor) = numbers_of(theirs).first_chunk() else { return Ok(()) };
+    ensure_etcd_is_at_least(minor).with_context(|| format!("the other hosts have etcd {theirs}"))
+}
+
+fn ensure_etcd_is_at_least(least @ [major, minor]: [u32; 2]) -> Result<()> {
     let ran = std::process::Command::new("etcd").arg("--version").output();
     let said = ran.context("can't run etcd; install the package etcd-server")?.stdout;
     let said = String::from_utf8_lossy(&said);
     let Some(version) = said.lines().find_map(|line| line.strip_prefix("etcd Version: ")) else { return Ok(()) };
-    let [major, minor] = OLDEST_ETCD;
     ensure!(
-        version.split('.').map_while(|number| number.parse::<u32>().ok()).ge(OLDEST_ETCD),
+        numbers_of(version)[..] >= least[..],
         "this machine's etcd {version} is too old; install version {major}.{minor} or later"
     );
     Ok(())
+}
+
+fn numbers_of(version: &str) -> Vec<u32> {
+    version.split('.').map_while(|number| number.parse().ok()).collect()
 }
 
 /// A bare mount point would become an array that no other host sees.

@@ -168,6 +168,12 @@ impl Etcd {
         self.endpoints.call(self.patience, |client| take_census(client, None, None)).await
     }
 
+    /// That of the member which answers, such as 3.5.16.
+    pub async fn version(&self) -> Result<String, EtcdError> {
+        let ask = |mut client: Client| async move { Ok(client.status().await?.version().to_owned()) };
+        self.endpoints.call(self.patience, ask).await
+    }
+
     /// Takes a host's member out of etcd, if blockpool runs one there. etcd refuses if the rest would have no quorum.
     pub async fn remove_member_of(&self, host: &str) -> Result<(), EtcdError> {
         let remove = |mut client: Client| async move {
