@@ -7,13 +7,13 @@ use blockpool_block::Random;
 use std::ops::Range;
 
 /// What the median machine adds to a message that it sends or gets.
-const MEDIAN_DELAY: f64 = 0.7 * MILLISECOND as f64;
-const SIGMA_OF_MACHINES: f64 = 1.1;
+const MEDIAN_DELAY: f64 = 0.6 * MILLISECOND as f64;
+const SIGMA_OF_MACHINES: f64 = 1.5;
 /// Neighbours come and go: the delay has another factor in each spell.
 const SPELLS: Range<Nanos> = 2 * SECOND..10 * SECOND;
 const SIGMA_OF_SPELLS: f64 = 0.8;
-/// The median machine stops in one spell of so many. The others do in proportion to their delay.
-const SPELLS_PER_STOP: f64 = 40.0;
+/// The median machine stops in one spell of so many. One with four times its delay does twice as often.
+const SPELLS_PER_STOP: f64 = 30.0;
 const MEDIAN_STOP: f64 = 300.0 * MILLISECOND as f64;
 const SIGMA_OF_STOPS: f64 = 0.7;
 /// No stop is a fault, so none outlasts a lease in etcd.
@@ -50,7 +50,7 @@ impl Burden {
         self.spell_ends += SPELLS.start + random.below(SPELLS.end - SPELLS.start);
         self.mean_delay = MEDIAN_DELAY * self.times_the_median * log_normal(random, SIGMA_OF_SPELLS);
         let length = ((MEDIAN_STOP * log_normal(random, SIGMA_OF_STOPS)) as Nanos).min(LONGEST_STOP);
-        if random.fraction() * SPELLS_PER_STOP < self.times_the_median {
+        if random.fraction() * SPELLS_PER_STOP < self.times_the_median.sqrt() {
             self.stop = start..start + length;
         }
     }
