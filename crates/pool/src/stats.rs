@@ -47,8 +47,10 @@ pub struct Stats {
     pub requests_served: u64,
     /// Directory and fetch requests that got no answer in time.
     pub requests_abandoned: u64,
-    /// Times that another host's pages were given other homes because it was slow, or had lost the array.
+    /// Times that another host's pages were given other homes because it was silent, or had lost the array.
     pub homes_passed_by: u64,
+    /// Times that a page's second home was asked, because the first was late.
+    pub second_asks: u64,
     /// Answers that were malformed or contradicted the map. Any at all means a faulty host, or an image that changed.
     pub answers_rejected: u64,
     /// Primaries.

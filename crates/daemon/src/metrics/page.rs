@@ -121,9 +121,10 @@ impl Snapshot {
         page.counter("found_by_fingerprint_bytes", help, pool.blocks_found_by_fingerprint * BLOCK)?;
         page.counter("boot_traces_saved", "Times that this host saved an image's boot trace", pool.boot_traces_saved)?;
         page.counter("pool_requests_served", "Directory and fetch requests of other hosts", pool.requests_served)?;
+        page.counter("second_asks", "Times that a second host was asked for late blocks", pool.second_asks)?;
         page.counter(
             "homes_passed_by",
-            "Times that a host was found too slow to ask for blocks",
+            "Times that a host's pages got other homes, because it was silent or had lost the array",
             pool.homes_passed_by,
         )?;
         page.counter(

@@ -81,11 +81,45 @@ fn an_array_that_stops_for_all_is_read_at_most_twice_for_a_block() {
 }
 
 #[test]
-fn in_a_large_cell_only_a_far_slower_home_is_passed_by() {
-    for (lag, is_passed_by) in [(15 * MILLISECOND, false), (150 * MILLISECOND, true)] {
+fn in_a_large_cell_a_slow_home_keeps_its_pages_and_no_read_waits_for_it() {
+    for lag in [15 * MILLISECOND, 150 * MILLISECOND] {
         let mut cluster = Cluster::new(100, 8192);
         cluster.bed.hosts[1].lag = lag;
-        cluster.cold_reads(0, 2, 0..1000);
-        assert_eq!(cluster.bed.hosts[0].pool.stats().homes_passed_by > 0, is_passed_by, "{lag:?}");
+        let longest = cluster.cold_reads(0, 2, 0..1000).into_iter().max().unwrap();
+        assert!(longest < 25 * MILLISECOND, "{lag:?}: {longest:?}");
+        assert_eq!(cluster.sum(|stats| stats.homes_passed_by), 0);
     }
+}
+
+#[test]
+fn a_home_that_stands_still_for_a_second_holds_up_no_read_and_nothing_moves() {
+    let mut cluster = Cluster::new(4, 8192);
+    cluster.cold_reads(0, 2, 0..100);
+    cluster.bed.run_for(SECOND);
+    let claimed = cluster.sum(|stats| stats.blocks_claimed_again);
+    cluster.bed.hosts[1].silent = true;
+    let longest = cluster.cold_reads(0, 2, 100..120).into_iter().max().unwrap();
+    assert!((10 * MILLISECOND..25 * MILLISECOND).contains(&longest), "{longest:?}");
+    cluster.bed.hosts[1].silent = false;
+    cluster.bed.run_for(20 * SECOND);
+    assert_eq!(
+        (cluster.sum(|stats| stats.homes_passed_by), cluster.sum(|stats| stats.blocks_claimed_again)),
+        (0, claimed)
+    );
+}
+
+#[test]
+fn all_hosts_ask_the_same_second_home_and_only_while_the_first_is_late() {
+    let mut cluster = Cluster::new(8, 8192);
+    cluster.bed.hosts[1].lag = 150 * MILLISECOND;
+    cluster.cold_reads(0, 2, 0..100);
+    cluster.bed.run_for(SECOND);
+    let read_by_all = |cluster: &mut Cluster| (2..8).for_each(|host| drop(cluster.cold_reads(host, 2, 0..100)));
+    assert_eq!(cluster.array_blocks(read_by_all), 0);
+
+    cluster.bed.hosts[1].lag = Duration::ZERO;
+    cluster.bed.run_for(5 * SECOND);
+    let second_asks = cluster.sum(|stats| stats.second_asks);
+    cluster.cold_reads(0, 2, 100..200);
+    assert!(second_asks > 0 && cluster.sum(|stats| stats.second_asks) == second_asks);
 }

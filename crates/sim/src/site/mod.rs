@@ -20,6 +20,7 @@ use blockpool_disk::{
     Command, CommandError, ConnectionId, EtcdOp, EtcdReply, Head, Outcome, Reply, Request, RequestId, Role, Witness,
 };
 use blockpool_host::{Config, Export, Host, Input, Message, Output, Status};
+use blockpool_pool::Stats as PoolStats;
 use blockpool_store::{Codec, Settings};
 use burden::Burden;
 use folders::{Folders, Offline};
@@ -123,6 +124,7 @@ pub struct Counts {
     /// Disks that another host has taken with no command.
     pub owners_replaced: u64,
     pub entries_moved: u64,
+    pub second_asks: u64,
     pub hang_ups: u64,
     pub busiest_driver: Nanos,
 }
@@ -133,8 +135,8 @@ struct Process {
     timer: Timer,
     /// As it was last told.
     members: Vec<Member>,
-    /// The host's own counts of changed homes and moved entries, as far as the site's counts include them.
-    counted: (u64, u64),
+    /// Its pool's own counts, as far as the site's counts include them.
+    counted: PoolStats,
 }
 
 #[derive(Clone, Copy)]
@@ -398,10 +400,10 @@ impl<A> Site<A> {
     fn count_changes(&mut self, host: usize) {
         let Some(process) = &mut self.servers[host].process else { return };
         let pool = process.host.status().pool;
-        let (homes, entries) =
-            std::mem::replace(&mut process.counted, (pool.homes_passed_by, pool.blocks_claimed_again));
-        self.counts.homes_passed_by += pool.homes_passed_by - homes;
-        self.counts.entries_moved += pool.blocks_claimed_again - entries;
+        self.counts.homes_passed_by += pool.homes_passed_by - process.counted.homes_passed_by;
+        self.counts.entries_moved += pool.blocks_claimed_again - process.counted.blocks_claimed_again;
+        self.counts.second_asks += pool.second_asks - process.counted.second_asks;
+        process.counted = pool;
     }
 
     /// Runs until there is something to see. An alarm must be set, or this may never return.
@@ -477,7 +479,8 @@ impl<A> Site<A> {
             store: Settings { codec: self.setup.codec(), ..Settings::default() },
         };
         let host = Host::new(config, Time { nanos: self.now });
-        server.process = Some(Process { id, host, timer: Timer::UNSET, members: Vec::new(), counted: (0, 0) });
+        server.process =
+            Some(Process { id, host, timer: Timer::UNSET, members: Vec::new(), counted: PoolStats::default() });
         self.deliver(id, Input::Timeout, 0);
     }
 

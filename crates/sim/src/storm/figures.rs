@@ -187,6 +187,7 @@ pub const TABLES: [(&str, &[Column]); 4] = [
             tail("home changes", 25.0, 0.5, |seen| seen.counts.homes_passed_by as f64),
             tail("owner changes", 25.0, 0.5, |seen| seen.counts.owners_replaced as f64),
             tail("k entries moved", 25.0, 0.5, |seen| seen.counts.entries_moved as f64 / 1e3),
+            tail("k second asks", 1.0, 0.5, |seen| seen.counts.second_asks as f64 / 1e3),
             tail("hang-ups", 10.0, 0.5, |seen| seen.counts.hang_ups as f64),
         ],
     ),

@@ -1,0 +1,87 @@
+//! Asks a page's *second home* too, if a guest waits and the home is late. The first answer counts.
+//!
+//! A home that has to wait for the blocks itself says so at once, and is then not late. So a queue at the array brings
+//! no second asks, which would make it longer. All hosts choose the same second home, so it too reads a block only once.
+
+use super::home::Home;
+use super::open_page::{OpenAsk, Stage};
+use super::pages::Pages;
+use crate::members::Members;
+use crate::message::Need;
+use crate::page::PageId;
+use crate::services::Services;
+use blockpool_block::Time;
+use std::collections::VecDeque;
+
+#[derive(Default)]
+pub struct SecondAsks {
+    /// The pages of guests' asks, and when those were sent. The oldest is first.
+    sent: VecDeque<(Time, PageId)>,
+    /// Those that go to a host that lags.
+    at_once: Vec<PageId>,
+}
+
+/// Whether a guest waits for it, and no second home has been asked.
+fn is_alone(ask: &OpenAsk) -> bool {
+    ask.timed_from.is_some() && !ask.is_doubled
+}
+
+impl SecondAsks {
+    pub fn note_sent(&mut self, members: &Members, page: PageId, ask: &OpenAsk) {
+        self.sent.extend(ask.timed_from.map(|sent_at| (sent_at, page)));
+        self.review(members, page, ask);
+    }
+
+    /// Call when its host may have begun to lag.
+    pub fn review(&mut self, members: &Members, page: PageId, ask: &OpenAsk) {
+        if is_alone(ask) && !members.is_prompt(ask.to) {
+            self.at_once.push(page);
+        }
+    }
+
+    pub fn due(&self, members: &Members) -> Option<Time> {
+        self.sent.front().map(|(sent_at, _)| *sent_at + members.patience())
+    }
+
+    /// Call after each input. Only a timeout comes after all that has arrived, so only that finds an ask late.
+    pub fn advance(&mut self, services: &mut Services, pages: &mut Pages, home: &mut Home, is_timeout: bool) {
+        for page in std::mem::take(&mut self.at_once) {
+            double(services, pages, home, page, |members, ask| !members.is_prompt(ask.to));
+        }
+        while let Some(&(sent_at, page)) = self.sent.front() {
+            let is_unanswered = |ask: &OpenAsk| ask.timed_from == Some(sent_at) && ask.stage == Stage::Sent;
+            if pages.get(page).is_some_and(|open| open.asks().iter().any(|ask| is_alone(ask) && is_unanswered(ask))) {
+                if !is_timeout || services.io.now() < sent_at + services.members.patience() {
+                    return;
+                }
+                double(services, pages, home, page, |_, ask| is_unanswered(ask));
+            }
+            self.sent.pop_front();
+        }
+    }
+}
+
+fn double(
+    services: &mut Services,
+    pages: &mut Pages,
+    home: &mut Home,
+    page: PageId,
+    is_late: impl Fn(&Members, &OpenAsk) -> bool,
+) {
+    let Services { io, members, .. } = services;
+    let Some(open) = pages.get_mut(page) else { return };
+    let (mut mask, mut late_host) = (0, None);
+    for ask in open.asks_mut().iter_mut().filter(|ask| is_alone(ask) && is_late(members, ask)) {
+        (mask, late_host, ask.is_doubled) = (mask | ask.mask, Some(ask.to), true);
+    }
+    let Some(late_host) = late_host else { return };
+    members.probe(io, late_host);
+    io.stats.second_asks += 1;
+    let to = members.second_home_of(page, late_host);
+    if to == io.me() {
+        return home.load(services, pages, page, mask, Need::Now);
+    }
+    let ask = OpenAsk { timed_from: Some(io.now()), is_doubled: true, ..OpenAsk::new(mask, to, Need::Now) };
+    open.add_ask(ask);
+    io.send(to, ask.message(open.image().clone(), page));
+}
