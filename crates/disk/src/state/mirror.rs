@@ -198,6 +198,11 @@ impl Sealed {
         sealed
     }
 
+    /// Its owner is stopping, and leaves the disk to the peers.
+    pub fn wait_for_no_taker(&mut self, now: Time) {
+        self.take_over_at = now + TURN * self.rank.saturating_sub(1).into();
+    }
+
     pub fn wait_for_taker(&mut self, now: Time) {
         self.take_over_at = now + PATIENCE + TURN * self.rank.into();
     }

@@ -1,10 +1,11 @@
 //! One disk's or one host's trouble costs other disks little.
 
 use crate::faults::Network;
-use crate::guests::{Client, write_of};
+use crate::guests::{Client, read_of, write_of};
 use crate::rig::Rig;
 use blockpool_block::{DiskId, Random, Time};
 use blockpool_disk::Request;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -155,6 +156,72 @@ fn a_slow_peer_in_another_rack_is_not_left_for_one_in_the_owners() {
     rig.faults.network = stuttering(2);
     guest.longest_wait(&mut rig, 20, |_| ());
     assert_eq!((slow_peers(&rig), rig.stats(0).takeovers - 1), (vec![2], 0));
+}
+
+#[test]
+fn new_disks_avoid_a_peer_that_is_a_little_slower_and_no_disk_leaves_it() {
+    let mut rig = Rig::of(4);
+    let mut guest = Guest::start(&mut rig);
+    let slower = guest.peer(&rig);
+    rig.faults.network = troubling(slower, |now| now + 3 * MILLISECOND);
+    guest.longest_wait(&mut rig, 10, |_| ());
+    let peers = BTreeSet::from_iter((0..6).map(|_| Guest::start(&mut rig).peer(&rig)));
+    assert_eq!(peers, (1..4).filter(|host| *host != slower).collect());
+    assert_eq!(rig.stats(0).peers_replaced, 0);
+}
+
+fn paused(host: usize, until: Time) -> Option<Network> {
+    troubling(host, move |now| now.max(until))
+}
+
+#[test]
+fn an_idle_disk_leaves_a_paused_or_slow_peer_only_once_its_guest_waits() {
+    let mut rig = Rig::of(4);
+    let mut guest = Guest::start(&mut rig);
+    rig.run(10);
+    rig.faults.network = paused(guest.peer(&rig), rig.now + 1500 * MILLISECOND);
+    rig.run(5);
+    rig.faults.network = distant(guest.peer(&rig));
+    rig.run(10);
+    assert_eq!((slow_peers(&rig), rig.stats(0).peers_replaced), (vec![guest.peer(&rig)], 0));
+    guest.longest_wait(&mut rig, 1, |_| ());
+    assert_eq!(rig.stats(0).peers_replaced, 1);
+
+    rig.run(10);
+    rig.faults.network = paused(guest.peer(&rig), rig.now + 60_000 * MILLISECOND);
+    rig.run_millis(1100);
+    assert_eq!(rig.stats(0).peers_replaced, 1);
+    let began = rig.now;
+    rig.ask(guest.client, read_of(0, 1));
+    rig.ask(guest.client, write_of(0, 1));
+    assert!(rig.now.since(began) < 400 * MILLISECOND, "{:?}", rig.now.since(began));
+    rig.run_millis(100);
+    assert_eq!(rig.stats(0).peers_replaced, 2);
+}
+
+#[test]
+fn an_idle_disk_leaves_a_peer_that_stays_silent() {
+    let mut rig = Rig::of(4);
+    let guest = Guest::start(&mut rig);
+    rig.run(10);
+    rig.faults.network = paused(guest.peer(&rig), rig.now + 60_000 * MILLISECOND);
+    rig.run(3);
+    assert_eq!(rig.stats(0).peers_replaced, 1);
+}
+
+#[test]
+fn an_owner_whose_own_link_pauses_keeps_its_peers() {
+    let mut rig = Rig::of(4);
+    let mut guest = Guest::start(&mut rig);
+    // The peer's link is the first to stop, and all go on together.
+    let (peer, stops, resumes) = (guest.peer(&rig), rig.now + 200 * MILLISECOND, rig.now + 1500 * MILLISECOND);
+    rig.faults.network = Some(Box::new(
+        move |from, to, now| {
+            if from == peer || to == peer || now > stops { now.max(resumes) } else { now }
+        },
+    ));
+    guest.longest_wait(&mut rig, 5, |_| ());
+    assert_eq!(rig.stats(0).peers_replaced, 0);
 }
 
 /// A guest on host 0 that keeps a few large requests outstanding.

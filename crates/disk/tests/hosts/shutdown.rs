@@ -360,3 +360,33 @@ fn a_host_that_comes_while_the_last_one_logs_or_has_no_room_to_serves_the_disk()
         rig.set_members(1..3);
     });
 }
+
+/// The array takes 6 MiB a second. Returns how long host 0 takes to stop, with 64 MiB unlogged.
+fn stop_with_backlog(hosts: usize) -> (Rig, DiskId, Duration) {
+    let mut rig = Rig::new(hosts, 1 << 30, 100);
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    rig.write(client, 0, 16_384);
+    let began = rig.now;
+    rig.members[0].leaving = true;
+    rig.tell_members();
+    rig.leave(0);
+    rig.run_until(|rig| rig.hosts[0].is_none().then_some(()));
+    let took = rig.now.since(began);
+    (rig, disk, took)
+}
+
+#[test]
+fn a_host_whose_guests_wait_for_its_restart_leaves_a_long_backlog_to_its_peers() {
+    let (mut rig, disk, took) = stop_with_backlog(3);
+    assert!(took < Duration::from_secs(1), "{took:?}");
+    rig.kill(rig.head(disk).owner().unwrap().host.0 as usize);
+    rig.run(40);
+    assert!(rig.outlives_power_cut(disk, 16_384));
+}
+
+#[test]
+fn a_host_logs_its_backlog_itself_if_no_peer_could_keep_two_copies() {
+    let (rig, disk, _) = stop_with_backlog(2);
+    assert!(rig.outlives_power_cut(disk, 16_384));
+}

@@ -91,3 +91,14 @@ fn the_daemon_outlasts_every_managers_guests() {
         assert!(later.contains(&guests), "{guests}");
     }
 }
+
+/// In `system.slice` a weight would count only against other services.
+#[test]
+fn the_services_outweigh_the_guests_and_no_watchdog_kills_them() {
+    for name in ["blockpool.service", "blockpool-etcd.service"] {
+        let unit = std::fs::read_to_string(repository().join("packaging").join(name)).unwrap();
+        let setting = |key: &str| unit.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix('='));
+        let weight: u32 = setting("CPUWeight").unwrap().parse().unwrap();
+        assert!(weight > 100 && setting("Slice") == Some("-.slice") && setting("WatchdogSec").is_none(), "{name}");
+    }
+}
