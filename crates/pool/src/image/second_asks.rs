@@ -4,7 +4,7 @@
 //! no second asks, which would make it longer. All hosts choose the same second home, so it too reads a block only once.
 
 use super::home::Home;
-use super::open_page::{OpenAsk, Stage};
+use super::open_page::{OpenAsk, Stage, Turn};
 use super::pages::Pages;
 use crate::members::Members;
 use crate::message::Need;
@@ -21,9 +21,14 @@ pub struct SecondAsks {
     at_once: Vec<PageId>,
 }
 
-/// Whether a guest waits for it, and no second home has been asked.
-fn is_alone(ask: &OpenAsk) -> bool {
-    ask.timed_from.is_some() && !ask.is_doubled
+/// A second home is passed only if it is silent, as when a rack has stopped. Otherwise an array that hangs, or this
+/// host's own slow link, would have it ask one host after another.
+fn is_hopeless(members: &Members, ask: &OpenAsk) -> bool {
+    match ask.turn {
+        Turn::First => ask.timed_from.is_some() && !members.is_prompt(ask.to),
+        Turn::Second => !members.answers(ask.to),
+        Turn::Overtaken => false,
+    }
 }
 
 impl SecondAsks {
@@ -34,7 +39,7 @@ impl SecondAsks {
 
     /// Call when its host may have begun to lag.
     pub fn review(&mut self, members: &Members, page: PageId, ask: &OpenAsk) {
-        if is_alone(ask) && !members.is_prompt(ask.to) {
+        if is_hopeless(members, ask) {
             self.at_once.push(page);
         }
     }
@@ -46,11 +51,12 @@ impl SecondAsks {
     /// Call after each input. Only a timeout comes after all that has arrived, so only that finds an ask late.
     pub fn advance(&mut self, services: &mut Services, pages: &mut Pages, home: &mut Home, is_timeout: bool) {
         for page in std::mem::take(&mut self.at_once) {
-            double(services, pages, home, page, |members, ask| !members.is_prompt(ask.to));
+            double(services, pages, home, page, is_hopeless);
         }
         while let Some(&(sent_at, page)) = self.sent.front() {
-            let is_unanswered = |ask: &OpenAsk| ask.timed_from == Some(sent_at) && ask.stage == Stage::Sent;
-            if pages.get(page).is_some_and(|open| open.asks().iter().any(|ask| is_alone(ask) && is_unanswered(ask))) {
+            let is_unanswered =
+                |ask: &OpenAsk| ask.turn == Turn::First && ask.timed_from == Some(sent_at) && ask.stage == Stage::Sent;
+            if pages.get(page).is_some_and(|open| open.asks().iter().any(is_unanswered)) {
                 if !is_timeout || services.io.now() < sent_at + services.members.patience() {
                     return;
                 }
@@ -71,8 +77,8 @@ fn double(
     let Services { io, members, .. } = services;
     let Some(open) = pages.get_mut(page) else { return };
     let (mut mask, mut late_host) = (0, None);
-    for ask in open.asks_mut().iter_mut().filter(|ask| is_alone(ask) && is_late(members, ask)) {
-        (mask, late_host, ask.is_doubled) = (mask | ask.mask, Some(ask.to), true);
+    for ask in open.asks_mut().iter_mut().filter(|ask| is_late(members, ask)) {
+        (mask, late_host, ask.turn) = (mask | ask.mask, Some(ask.to), Turn::Overtaken);
     }
     let Some(late_host) = late_host else { return };
     members.probe(io, late_host);
@@ -81,7 +87,7 @@ fn double(
     if to == io.me() {
         return home.load(services, pages, page, mask, Need::Now);
     }
-    let ask = OpenAsk { timed_from: Some(io.now()), is_doubled: true, ..OpenAsk::new(mask, to, Need::Now) };
+    let ask = OpenAsk { timed_from: Some(io.now()), turn: Turn::Second, ..OpenAsk::new(mask, to, Need::Now) };
     open.add_ask(ask);
     io.send(to, ask.message(open.image().clone(), page));
 }

@@ -109,6 +109,14 @@ fn a_home_that_stands_still_for_a_second_holds_up_no_read_and_nothing_moves() {
 }
 
 #[test]
+fn a_read_whose_homes_all_stand_still_waits_for_under_a_second() {
+    let mut cluster = Cluster::new(4, 8192);
+    (1..4).for_each(|host| cluster.bed.hosts[host].silent = true);
+    let longest = cluster.cold_reads(0, 2, 0..20).into_iter().max().unwrap();
+    assert!(longest < SECOND, "{longest:?}");
+}
+
+#[test]
 fn all_hosts_ask_the_same_second_home_and_only_while_the_first_is_late() {
     let mut cluster = Cluster::new(8, 8192);
     cluster.bed.hosts[1].lag = 150 * MILLISECOND;

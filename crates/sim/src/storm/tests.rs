@@ -128,7 +128,19 @@ fn differences(column: &str, old: f64, new: f64) -> Vec<String> {
 
 #[test]
 fn every_figure_fails_if_it_is_over_a_tenth_worse_or_much_better() {
-    let tails = ["longest stall s", "read p99 ms", "write p99 ms", "unlogged s", "peer changes", "home changes"];
+    let tails = [
+        "longest stall s",
+        "read p99 ms",
+        "write p99 ms",
+        "unlogged s",
+        "peer changes",
+        "home changes",
+        "ordinary stall s",
+        "owner changes",
+        "k entries moved",
+        "k second asks",
+        "hang-ups",
+    ];
     for name in columns().map(|column| column.name) {
         let (worse, better) = if tails.contains(&name) { (151_000, 49_000) } else { (111_000, 84_000) };
         assert_eq!(differences(name, 1e5, worse.into()), [format!("storm, {name}: WORSE, from 100000 to {worse}")]);
