@@ -34,7 +34,8 @@ impl World {
             return Ok(false);
         };
         let [from, to] = [from, to].map(|name| Head::try_from(name.clone()).expect("hosts write only valid heads"));
-        if from.tenure != Tenure::Closed || to.owner().is_none() {
+        // The op gets no answer, so its sender must be among those that die. A helper is not.
+        if from.tenure != Tenure::Closed || to.owner() != Some(host) {
             return Ok(false);
         }
         let (op, at) = (op.clone(), self.calm_from + self.dice.millis(10.0, 1500.0));
