@@ -13,6 +13,7 @@ use super::desktop::Desktop;
 use super::generator::Generator;
 use super::ledger_copy::LedgerCopy;
 use super::load::Scripts;
+use super::so_far::Saver;
 use super::{Assignment, Endpoint, Ledger, Plan};
 use crate::content::Image;
 use crate::json_file;
@@ -59,7 +60,10 @@ impl Desktops {
         let progress = |ready: usize| writeln!(std::io::stdout(), "{ready}");
         progress(0)?;
         let generator = Generator::new(desktops, attacher, self.hosts.clone(), plan.outages, self.start()?)?;
-        let (desktops, outcome) = generator.run(progress)?;
+        let mut saver = Saver::beside(&self.out);
+        let played = generator.run(progress, &mut saver);
+        saver.finish()?;
+        let (desktops, outcome) = played?;
         for desktop in desktops {
             desktop.ledger.save(&Ledger::path(&self.ledgers, desktop.outcome.desktop))?;
         }

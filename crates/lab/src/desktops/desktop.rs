@@ -96,6 +96,12 @@ impl Desktop {
         self.outcome.split = Split::default();
     }
 
+    /// As if it were ready now.
+    pub fn outcome_at(&self, now: Duration) -> DesktopOutcome {
+        let waiting = self.waiting_since.map_or(Duration::ZERO, |since| now.saturating_sub(since));
+        DesktopOutcome { ready: now, wait: self.outcome.wait + waiting, ..self.outcome.clone() }
+    }
+
     pub fn is_ready(&self, now: Duration) -> bool {
         self.in_flight.is_empty() && self.playhead.as_ref().is_some_and(|playhead| playhead.peek(now).is_none())
     }

@@ -12,6 +12,7 @@ use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, 
 use super::attacher::Attacher;
 use super::connection::{Connection, Endpoint};
 use super::desktop::Desktop;
+use super::so_far::{Saver, SoFar};
 use super::{Outage, Outcome, disk_name};
 use crate::cluster::{Arrival, export_name};
 
@@ -108,7 +109,11 @@ impl Generator {
     }
 
     /// Runs until every desktop is ready, now and then telling `progress` how many are. Then stops them all.
-    pub fn run(mut self, mut progress: impl FnMut(usize) -> io::Result<()>) -> anyhow::Result<(Vec<Desktop>, Outcome)> {
+    pub fn run(
+        mut self,
+        mut progress: impl FnMut(usize) -> io::Result<()>,
+        saver: &mut Saver,
+    ) -> anyhow::Result<(Vec<Desktop>, Outcome)> {
         std::thread::sleep(self.start.saturating_duration_since(Instant::now()));
         let last_outage = self.outages.iter().map(|outage| outage.from + 2 * OUTAGE_NOTICED).max().unwrap_or_default();
         let (mut events, mut arrivals) = (Vec::with_capacity(256), Vec::new());
@@ -127,14 +132,27 @@ impl Generator {
             for (seat, token) in if has_attached { self.attacher.answers() } else { Vec::new() } {
                 token.and_then(|token| self.connect(seat, token)).or_else(|error| self.fail(seat, &error))?;
             }
-            self.ring_alarms(&mut progress)?;
+            self.ring_alarms(&mut progress, saver)?;
         }
+        saver.save(self.so_far());
         progress(self.ready)?;
         self.outcome.desktops = self.seats.iter().map(|seat| seat.desktop.outcome.clone()).collect();
         let tokens = self.seats.iter().filter_map(|seat| Some((seat.desktop.outcome.desktop, seat.token?))).collect();
         let desktops = self.seats.into_iter().map(|seat| seat.desktop).collect();
         self.attacher.detach(tokens)?;
         Ok((desktops, self.outcome))
+    }
+
+    fn so_far(&self) -> SoFar {
+        let (now, mut so_far) = (self.now(), SoFar { outcome: self.outcome.clone(), booting: Vec::new() });
+        for Seat { desktop, ready, .. } in self.seats.iter().filter(|seat| seat.desktop.outcome.power_on <= now) {
+            if *ready {
+                so_far.outcome.desktops.push(desktop.outcome.clone());
+            } else {
+                so_far.booting.push(desktop.outcome_at(now));
+            }
+        }
+        so_far
     }
 
     fn now(&self) -> Duration {
@@ -158,7 +176,7 @@ impl Generator {
         }
     }
 
-    fn ring_alarms(&mut self, progress: &mut impl FnMut(usize) -> io::Result<()>) -> io::Result<()> {
+    fn ring_alarms(&mut self, progress: &mut impl FnMut(usize) -> io::Result<()>, saver: &mut Saver) -> io::Result<()> {
         let now = self.now();
         while let Some((_, alarm)) = self.alarms.first().copied().filter(|(at, _)| *at <= now) {
             self.alarms.pop_first();
@@ -170,6 +188,9 @@ impl Generator {
                 Alarm::Outage(outage) => self.evacuate(self.outages[outage]),
                 Alarm::Progress => {
                     progress(self.ready)?;
+                    if saver.is_due() {
+                        saver.save(self.so_far());
+                    }
                     self.alarms.insert((now + PROGRESS_EVERY, Alarm::Progress));
                 }
             }

@@ -10,6 +10,7 @@ mod desktop;
 mod generator;
 mod ledger_copy;
 mod outcome;
+mod so_far;
 mod split;
 
 use blockpool_workload::{ledger, load, plan, script};
@@ -23,5 +24,6 @@ pub use load::{FREE_BYTES, FREE_START, Load, WORKDAY_BYTES};
 pub use outcome::{DesktopOutcome, Latencies, Outcome, Second};
 pub use plan::{Assignment, Group, Outage, Plan, disk_name, image_name};
 pub use script::{Playhead, Script, Step};
+pub use so_far::SoFar;
 pub use split::Split;
 pub use trace::Kind;

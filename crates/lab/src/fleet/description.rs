@@ -85,8 +85,13 @@ impl Description {
         }
     }
 
+    /// If they are fewer, they power on at the same rate and so in less time.
     pub fn earlier_desktops(&self) -> Result<Vec<Assignment>> {
-        start::earlier_storm(&self.setup).context("this start has no earlier storm; leave out --earlier")
+        let mut desktops =
+            start::earlier_storm(&self.setup).context("this start has no earlier storm; leave out --earlier")?;
+        let share = desktops.len() as f64 / f64::from(self.setup.scale.desktops);
+        desktops.iter_mut().for_each(|desktop| desktop.power_on = desktop.power_on.mul_f64(share));
+        Ok(desktops)
     }
 
     pub fn findings(&self, seen: &Observation) -> Findings {

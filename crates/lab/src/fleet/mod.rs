@@ -5,7 +5,10 @@
 
 mod description;
 mod ledger_copies;
+mod record;
+mod recorder;
 mod steps;
+mod table;
 
 use std::path::PathBuf;
 
@@ -43,6 +46,23 @@ pub enum Fleet {
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
+    /// On every machine, at any time: write all that it has recorded so far, for `table`
+    Save {
+        dir: PathBuf,
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Anywhere: print where the time went, as tables in Markdown
+    Table {
+        /// The folder that `init` made
+        description: PathBuf,
+        /// What `save` wrote. Each machine is named after its file
+        #[arg(required = true)]
+        records: Vec<PathBuf>,
+    },
+    /// The recorder, as `up` starts it
+    #[command(hide = true)]
+    Record { dir: PathBuf },
     /// Anywhere: merge the machines' results into one report
     Report {
         /// The folder that `init` made
@@ -127,6 +147,9 @@ impl Fleet {
             Fleet::Prepare { dir, earlier } => steps::prepare(&dir, earlier),
             Fleet::Play(play) => steps::play(&play),
             Fleet::Check { dir, out } => steps::check(&dir, &out),
+            Fleet::Save { dir, out } => steps::save(&dir, &out),
+            Fleet::Record { dir } => steps::record(&dir),
+            Fleet::Table { description, records } => table::table(&description, &records).map(|page| print!("{page}")),
             Fleet::Report { description, results, out } => {
                 steps::report(&description, &results)?.publish(out.as_deref())
             }

@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::description::Description;
-use super::{Play, ledger_copies};
+use super::record::{Entry, Log, Record, Step};
+use super::{Play, ledger_copies, recorder};
 use crate::cluster::{Lab, Node};
-use crate::desktops::{Assignment, Outcome, Plan};
+use crate::desktops::{Assignment, Outcome, Plan, SoFar};
 use crate::json_file;
 use crate::scenario::generators::{Generators, ledgers};
 use crate::scenario::progress::progress_bar;
@@ -61,6 +62,10 @@ impl Machine {
 
     fn volumes(&self) -> Result<Volumes> {
         Volumes::of_lab(&self.lab, true)
+    }
+
+    fn note(&self, step: Step, time: SystemTime) -> Result<()> {
+        Log::open(&self.work)?.append_at(time, Entry::Reached(step))
     }
 
     fn ledger_copy_address(&self) -> Option<SocketAddr> {
@@ -113,6 +118,8 @@ impl Machine {
         let (hosts, array) = watch.stop();
         if play.earlier {
             volumes.drain_until_clean()?;
+        } else {
+            self.note(Step::Drained, SystemTime::now())?;
         }
         let changes = figures::changes(&self.lab).unwrap_or_default();
         Ok(Watched { hosts, array, drained, read_early, changes })
@@ -146,10 +153,20 @@ pub fn up(folder: &Path, dir: &Path, machine: &str) -> Result<()> {
     let lab = Lab::up(dir, &description.lab_spec(folder, machine)?)?;
     std::fs::create_dir_all(ledgers(&work_folder(dir)))?;
     description.save(&work_folder(dir))?;
+    recorder::start(&lab)?;
     let here: Vec<String> = lab.nodes().iter().filter(|node| lab.is_here(**node)).map(Node::to_string).collect();
     println!("Up: {}", here.join(" "));
     lab.leave_running();
     Ok(())
+}
+
+pub fn record(dir: &Path) -> Result<()> {
+    let machine = Machine::open(dir)?;
+    recorder::run(&machine.lab, &machine.work)
+}
+
+pub fn save(dir: &Path, out: &Path) -> Result<()> {
+    json_file::write(out, &Record::gather(&work_folder(dir))?)
 }
 
 pub fn prepare(dir: &Path, earlier: bool) -> Result<()> {
@@ -187,10 +204,15 @@ pub fn play(play: &Play) -> Result<()> {
             .map(|address| ledger_copies::receive(address, &machine.work.join(LEDGER_COPIES)))
             .transpose()?;
     }
+    SoFar::remove_all(&machine.work)?;
     let (generators, count) = machine.prepare_generators(play, &desktops)?;
     let mut start = SystemTime::UNIX_EPOCH + Duration::try_from_secs_f64(play.start_at)?;
-    if !play.earlier && description.setup.conditions.start.restarts_hosts() {
-        start = machine.restart_hosts(start)?;
+    if !play.earlier {
+        machine.note(Step::AgreedStart, start)?;
+        if description.setup.conditions.start.restarts_hosts() {
+            start = machine.restart_hosts(start)?;
+        }
+        machine.note(Step::DesktopsStart, start)?;
     }
     let (outcome, watched) = std::thread::scope(|scope| {
         let watcher = has_array.then(|| scope.spawn(|| machine.watch(play, &desktops, start)));
@@ -219,6 +241,7 @@ pub fn check(dir: &Path, out: &Path) -> Result<()> {
         ledger_copies::restore(&work.join(LEDGER_COPIES), &description.desktops()?, description.setup.seed, &restored)?;
         volumes.check(&restored).context("by the copy of its ledger")?;
     }
+    machine.note(Step::Checked, SystemTime::now())?;
     json_file::write(out, &part)
 }
 
