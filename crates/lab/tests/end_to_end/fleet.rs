@@ -78,6 +78,11 @@ impl Fleet {
         serde_json::from_str(printed.lines().last().unwrap()).unwrap()
     }
 
+    fn table(&self) -> String {
+        succeed(&mut self.everywhere(|machine| format!("fleet save {machine} --out {machine}.record")));
+        self.lab(&format!("fleet table plan {}.record", self.machines.join(".record "))).succeeds()
+    }
+
     fn open(&self, machine: usize) -> Lab {
         Lab::open(&self.dir.path().join(&self.machines[machine])).unwrap()
     }
@@ -109,6 +114,11 @@ fn succeed(steps: &mut [Background]) {
     steps.iter_mut().for_each(|step| drop(step.succeeds()));
 }
 
+/// The first figure in the row of that name.
+fn cell(table: &str, row: &str) -> Option<f64> {
+    table.lines().find_map(|line| line.strip_prefix(&format!("| {row} | "))?.split(' ').next()?.parse().ok())
+}
+
 #[test]
 fn a_storm_on_three_machines_is_checked_by_each_and_reported_as_one() {
     let fleet = Fleet::up("");
@@ -122,6 +132,16 @@ fn a_storm_on_three_machines_is_checked_by_each_and_reported_as_one() {
     assert_eq!(figures("0.json 1.json 2.json"), [3 * DESKTOPS_PER_MACHINE, 0, 0]);
     assert_eq!(figures("0.json 1.json"), [2 * DESKTOPS_PER_MACHINE, 0, DESKTOPS_PER_MACHINE]);
     assert!(fleet.lab("fleet report plan 1.json 2.json").fails().contains("array's machine"));
+
+    // The recorders have caught up once they have seen the last writes logged.
+    wait_until("the table has every phase's end", || !fleet.table().contains("never"));
+    let table = fleet.table();
+    assert!(table.contains("Of 9 desktops 9 were ready"), "{table}");
+    let reads = fleet.report("0.json 1.json 2.json").figure("desktops/reads");
+    assert_eq!(cell(&table, "Reads"), reads, "{table}");
+    for row in ["Read by desktops, GB", "Written to the array, GB", "Round trip, median, ms", "**Cores**"] {
+        assert!(cell(&table, row) > Some(0.0), "{row}: {table}");
+    }
 
     fleet.lose_writes(2);
     assert!(fleet.check(2).fails().contains("desktop-2"));
@@ -160,6 +180,9 @@ fn a_destroyed_machines_disks_are_checked_by_the_copy_of_their_ledgers() {
     let report = fleet.report("0.json 1.json");
     assert_eq!(report.figure("fleet/desktops_without_result"), Some(DESKTOPS_PER_MACHINE.into()));
     assert_eq!(report.figure("fleet/disks_unchecked"), Some(0.0));
+    let table = fleet.table();
+    assert!(table.contains("| Until all desktops were ready | never |"), "{table}");
+    assert!(table.contains(&format!("| {} |", fleet.machines[2])), "the stopped machine's record is lost: {table}");
 
     (0..DESKTOPS_PER_MACHINE).for_each(|seat| fleet.lose_writes(2 + 3 * seat));
     assert!(fleet.check(0).fails().contains("copy of its ledger"));

@@ -19,7 +19,7 @@ pub fn totals(page: &mut Page, run: &Run) {
     page.table(&["", "In all"]);
     for (name, value) in [
         ("Read by desktops, GB", read_bytes / GB),
-        ("Of that, already on their host", served("local") + served("log") + served("zero")),
+        ("In whole blocks: already on their host", served("local") + served("log") + served("zero")),
         ("Waited for from another host", served("remote")),
         ("Waited for from the array", served("array")),
         ("Sent between hosts for the pool, GB", run.growth(POOL_BYTES, span) / GB),
@@ -60,9 +60,16 @@ fn wait(run: &Run, span: &Span, percent: usize) -> f64 {
 
 pub fn timeline(page: &mut Page, run: &Run) {
     type Column = (&'static str, fn(&Run, &Span) -> f64);
-    let columns: [Column; 11] = [
+    let columns: [Column; 13] = [
         ("Median wait of those powered on, s", |run, span| wait(run, span, 50)),
         ("Their worst, s", |run, span| wait(run, span, 100)),
+        ("A write's mean, ms", |run, span| {
+            let writes = |figure| run.growth(&format!("host-*/blockpool_request_seconds_{figure}{{op=write}}"), span);
+            1e3 * writes("sum") / writes("count")
+        }),
+        ("Round trip, the slowest 1%, ms", |run, span| {
+            rank(run.hosts().into_iter().flat_map(|machine| machine.round_trips(span)), 99)
+        }),
         ("Cores stolen, mean", |run, span| {
             run.hosts().iter().map(|machine| machine.rate("cpu/stolen", span)).sum::<f64>() / run.hosts().len() as f64
         }),
@@ -79,9 +86,8 @@ pub fn timeline(page: &mut Page, run: &Run) {
     ];
     page.heading("As it went");
     page.table(&Vec::from_iter(["Seconds"].into_iter().chain(columns.map(|(name, _)| name))));
-    let length = (run.end() / STRETCHES as f64 / 10.0).ceil().max(1.0) * 10.0;
-    for start in (0..STRETCHES).map(|stretch| stretch as f64 * length).filter(|start| *start < run.end()) {
-        let span = start..run.end().min(start + length);
-        page.row(&format!("{start} to {:.0}", span.end), columns.map(|(_, figure)| figure(run, &span)));
+    let edge = |stretch: usize| run.end() * stretch as f64 / STRETCHES as f64;
+    for span in (0..STRETCHES).map(|stretch| edge(stretch)..edge(stretch + 1)) {
+        page.row(&format!("{:.0} to {:.0}", span.start, span.end), columns.map(|(_, figure)| figure(run, &span)));
     }
 }

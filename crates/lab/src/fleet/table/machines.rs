@@ -73,10 +73,11 @@ pub fn time_spent(page: &mut Page, run: &Run) {
 
 pub fn each(page: &mut Page, run: &Run) {
     type Column = (&'static str, fn(&Machine, &Span) -> f64);
-    let columns: [Column; 12] = [
+    let columns: [Column; 14] = [
         ("Median wait, s", |machine, _| machine.wait(50)),
         ("Worst wait, s", |machine, _| machine.wait(100)),
         ("All ready, s", |machine, _| machine.all_ready().unwrap_or(f64::INFINITY)),
+        ("The last power-on, s", |machine, _| rank(machine.desktops().map(|it| machine.clock(it.power_on)), 100)),
         ("Desktops", |machine, _| machine.planned as f64),
         ("Errors", |machine, _| machine.errors as f64),
         ("Cores stolen", |machine, span| machine.rate("cpu/stolen", span)),
@@ -88,6 +89,7 @@ pub fn each(page: &mut Page, run: &Run) {
         }),
         ("Round trip, ms", |machine, span| machine.round_trip(span, 50)),
         ("Sent, MB/s", |machine, span| machine.traffic("sent/", span) / 1e6),
+        ("Received, MB/s", |machine, span| machine.traffic("received/", span) / 1e6),
         ("Oldest unlogged, s", |machine, span| {
             let samples = machine.matching("host-*/blockpool_oldest_unlogged").flat_map(|series| series.during(span));
             rank(samples.map(|(_, seconds)| seconds), 100)

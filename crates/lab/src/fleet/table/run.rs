@@ -137,9 +137,13 @@ impl Machine {
     }
 
     /// In milliseconds.
-    pub fn round_trip(&self, span: &Span, percent: usize) -> f64 {
+    pub fn round_trips(&self, span: &Span) -> impl Iterator<Item = f64> {
         let during = self.echoes.iter().filter(|(time, _)| span.contains(time));
-        rank(during.map(|(_, Echo(_, micros))| *micros as f64 / 1e3), percent)
+        during.map(|(_, Echo(_, micros))| *micros as f64 / 1e3)
+    }
+
+    pub fn round_trip(&self, span: &Span, percent: usize) -> f64 {
+        rank(self.round_trips(span), percent)
     }
 
     /// Through its busiest device, since a tunnel's bytes pass through two. In bytes a second.

@@ -120,4 +120,15 @@ pub fn waits(page: &mut Page, run: &Run) {
         row(name, &|desktop| desktop.split.reads.iter().take(until).skip(from).map(|class| class.wait).sum());
     }
     row("Writes and flushes", &|desktop| desktop.split.writes);
+
+    let [.., slowest] = groups;
+    let [half, most] = [50, 90].map(|percent| rank(slowest.iter().map(|it| it.power_on.as_secs_f64()), percent));
+    let share = |machine: &Machine| {
+        let count = machine.desktops().filter(|desktop| desktop.wait >= slowest[0].wait).count();
+        (count > 0).then(|| format!("{} {count}", machine.name))
+    };
+    let machines = Vec::from_iter(run.hosts().into_iter().filter_map(share)).join(", ");
+    page.text(&format!(
+        "Half of the slowest 1% had powered on after {half:.0} s, and 90% after {most:.0} s. They ran on: {machines}."
+    ));
 }
