@@ -139,7 +139,9 @@ fn a_storm_on_three_machines_is_checked_by_each_and_reported_as_one() {
     assert!(table.contains("Of 9 desktops 9 were ready"), "{table}");
     let reads = fleet.report("0.json 1.json 2.json").figure("desktops/reads");
     assert_eq!(cell(&table, "Reads"), reads, "{table}");
-    for row in ["Read by desktops, GB", "Written to the array, GB", "Round trip, median, ms", "**Cores**"] {
+    for row in
+        ["Read by desktops, GB", "Written by desktops, GB", "Round trip before the start, median, ms", "**Cores**"]
+    {
         assert!(cell(&table, row) > Some(0.0), "{row}: {table}");
     }
 

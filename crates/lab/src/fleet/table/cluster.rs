@@ -1,7 +1,7 @@
 //! What the hosts and the array did, by their own metrics.
 
 use super::page::Page;
-use super::run::{Run, Span, rank};
+use super::run::{Machine, Run, Span, rank};
 
 const STRETCHES: usize = 12;
 const GB: f64 = 1e9;
@@ -11,11 +11,11 @@ const HOMES: &str = "host-*/blockpool_homes_passed_by_total";
 const PEERS: &str = "host-*/blockpool_peers_replaced_total";
 
 pub fn totals(page: &mut Page, run: &Run) {
-    let span = &run.until_ready(100);
+    let span = &run.until(100, Machine::all_logged);
     let of_hosts = |metric: &str| run.growth(&format!("host-*/{metric}"), span);
     let served = |source| of_hosts(&format!("blockpool_read_bytes_total{{source={source}")) / GB;
     let read_bytes = of_hosts("blockpool_request_bytes_total{op=read}");
-    page.heading(&format!("The cluster, until the last desktop was ready ({:.0} s)", span.end));
+    page.heading(&format!("The cluster, until all writes were logged ({:.0} s)", span.end));
     page.table(&["", "In all"]);
     for (name, value) in [
         ("Read by desktops, GB", read_bytes / GB),

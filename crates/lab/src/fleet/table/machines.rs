@@ -17,7 +17,7 @@ fn by_wait(run: &Run) -> Vec<&Machine> {
 }
 
 pub fn time_spent(page: &mut Page, run: &Run) {
-    let (span, machines, array) = (&run.until_ready(90), by_wait(run), Vec::from_iter(run.array()));
+    let (span, machines, array) = (&run.until(90, Machine::all_ready), by_wait(run), Vec::from_iter(run.array()));
     let tenth = machines.len().div_ceil(10);
     let groups = [&machines[..], &machines[machines.len() - tenth..], &machines[..tenth], &array[..]];
     let means = |figure: &dyn Fn(&Machine) -> f64| {
@@ -97,7 +97,7 @@ pub fn each(page: &mut Page, run: &Run) {
     ];
     page.heading("Each machine, the slowest first");
     page.table(&Vec::from_iter(["Machine"].into_iter().chain(columns.map(|(name, _)| name))));
-    let span = run.until_ready(90);
+    let span = run.until(90, Machine::all_ready);
     for machine in by_wait(run) {
         page.row(&machine.name, columns.map(|(_, figure)| figure(machine, &span)));
     }

@@ -43,7 +43,9 @@ pub struct Machine {
     pub series: BTreeMap<String, Series>,
     pub echoes: Vec<(f64, Echo)>,
     steps: Vec<(Step, f64)>,
-    /// Of its last entry.
+    /// When its processes' metrics were read.
+    scrapes: Vec<f64>,
+    /// Of its last sample.
     pub end: f64,
     pub ready: Vec<DesktopOutcome>,
     pub booting: Vec<DesktopOutcome>,
@@ -57,13 +59,14 @@ impl Machine {
         let start = entries.iter().find(|(_, entry)| matches!(entry, Entry::Reached(Step::AgreedStart)));
         let start = start.with_context(|| format!("{} was saved before `play`", path.display()))?.0;
         let (mut hardware, mut series) = (None, BTreeMap::<String, Series>::new());
-        let (mut echoes, mut steps, mut end) = (Vec::new(), Vec::new(), 0.0);
+        let (mut echoes, mut steps, mut scrapes, mut end) = (Vec::new(), Vec::new(), Vec::new(), 0.0);
         for (time, entry) in entries.into_iter().map(|(time, entry)| (time - start, entry)) {
             match entry {
                 Entry::Hardware(found) => hardware = Some(found),
                 Entry::Reached(step) => steps.push((step, time)),
                 Entry::Sample(sample) => {
                     end = time;
+                    scrapes.extend(sample.changed.keys().any(|name| name.starts_with("host-")).then_some(time));
                     echoes.extend(sample.echoes.into_iter().map(|echo| (time, echo)));
                     for (name, value) in sample.changed {
                         series.entry(name).or_default().0.push((time, value));
@@ -79,6 +82,7 @@ impl Machine {
             series,
             echoes,
             steps,
+            scrapes,
             end,
             ready: desktops.outcome.desktops.clone(),
             booting: desktops.booting,
@@ -129,11 +133,11 @@ impl Machine {
         self.growth(pattern, span) / (span.end.min(self.end) - span.start)
     }
 
-    /// The first time after its desktops were ready at which a gauge was 0 on all its hosts.
-    pub fn emptied(&self, pattern: &str) -> Option<f64> {
-        let span = self.all_ready()?..self.end;
-        let emptied = |series: &Series| series.during(&span).find(|(_, value)| *value == 0.0).map(|(at, _)| at);
-        self.matching(pattern).map(emptied).try_fold(span.start, |latest, at| Some(latest.max(at?)))
+    /// The first reading after its desktops were ready at which its hosts had nothing unlogged.
+    pub fn all_logged(&self) -> Option<f64> {
+        let ready = self.all_ready()?;
+        let is_logged = |time: f64| self.matching("host-*/blockpool_unlogged_bytes").all(|it| it.at(time) == 0.0);
+        self.scrapes.iter().copied().find(|time| *time > ready && is_logged(*time))
     }
 
     /// In milliseconds.
@@ -188,9 +192,9 @@ impl Run {
         self.machines.iter().map(|machine| machine.end).fold(0.0, f64::max)
     }
 
-    /// From the start until that share of the machines had all their desktops ready, or else until the records end.
-    pub fn until_ready(&self, percent: usize) -> Span {
-        let times = self.hosts().into_iter().map(|machine| machine.all_ready().unwrap_or(f64::INFINITY));
+    /// From the start until that share of the machines had come so far, or else until the records end.
+    pub fn until(&self, percent: usize, reached: fn(&Machine) -> Option<f64>) -> Span {
+        let times = self.hosts().into_iter().map(|machine| reached(machine).unwrap_or(f64::INFINITY));
         0.0..rank(times, percent).min(self.end())
     }
 

@@ -9,7 +9,6 @@ use crate::desktops::{DesktopOutcome, Group, Kind, Split};
 use crate::fleet::record::Step;
 
 const NEVER: f64 = f64::INFINITY;
-const UNLOGGED: &str = "host-*/blockpool_unlogged_bytes";
 
 fn of_machines(run: &Run, time: impl Fn(&Machine) -> Option<f64>) -> Vec<f64> {
     run.hosts().into_iter().map(|machine| time(machine).unwrap_or(NEVER)).collect()
@@ -36,7 +35,7 @@ pub fn against_the_limit(page: &mut Page, run: &Run, limit: &Limit, planned: usi
         ("**The storage wait of the slowest 1% of desktops**", wait(99), limit.boot.wait.as_secs_f64()),
         ("That of the median desktop", wait(50), limit.boot.wait.as_secs_f64()),
         ("Until all desktops were ready", last(of_machines(run, Machine::all_ready)), limit.all_ready()),
-        ("Until all their writes were logged", last(of_machines(run, |it| it.emptied(UNLOGGED))), limit.all_logged()),
+        ("Until all their writes were logged", last(of_machines(run, Machine::all_logged)), limit.all_logged()),
     ] {
         page.row(name, [took, limit, if took.is_finite() { took / limit } else { f64::NAN }]);
     }
@@ -67,7 +66,7 @@ pub fn phases(page: &mut Page, run: &Run, planned: usize) {
     row("Machines: their hosts serve", of_machines(run, |machine| machine.reached(Step::DesktopsStart)));
     row("Machines: all their desktops have powered on", of_machines(run, last_power_on));
     row("Machines: all their desktops are ready", of_machines(run, Machine::all_ready));
-    row("Machines: all their writes are logged", of_machines(run, |machine| machine.emptied(UNLOGGED)));
+    row("Machines: all their writes are logged", of_machines(run, Machine::all_logged));
     row("The drain has ended", Vec::from_iter(run.array().map(|it| it.reached(Step::Drained).unwrap_or(NEVER))));
     row("Machines: their disks are checked", of_machines(run, |machine| machine.reached(Step::Checked)));
     let hosts = run.hosts();
