@@ -6,6 +6,7 @@ mod machines;
 mod page;
 mod run;
 mod times;
+mod waits;
 
 use std::path::{Path, PathBuf};
 
@@ -27,7 +28,7 @@ pub fn table(folder: &Path, records: &[PathBuf]) -> Result<String> {
     times::against_the_limit(&mut page, &run, &limit, plan.len());
     times::phases(&mut page, &run, plan.len());
     times::requests(&mut page, &run);
-    times::waits(&mut page, &run);
+    waits::split(&mut page, &run);
     machines::time_spent(&mut page, &run);
     cluster::totals(&mut page, &run);
     cluster::timeline(&mut page, &run);

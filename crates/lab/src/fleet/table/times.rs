@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::limit::Limit;
 use super::page::{Page, number};
 use super::run::{Machine, Run, rank};
-use crate::desktops::{DesktopOutcome, Group, Kind, Split};
+use crate::desktops::{DesktopOutcome, Group, Kind};
 use crate::fleet::record::Step;
 
 const NEVER: f64 = f64::INFINITY;
@@ -92,42 +92,4 @@ pub fn requests(page: &mut Page, run: &Run) {
         let times = [0.5, 0.99, 0.999, 1.0].map(|quantile| latencies.quantile(quantile).as_secs_f64() * 1e3);
         page.row(name, [latencies.count() as f64].into_iter().chain(times));
     }
-}
-
-/// Each stretch of a wait is charged to the answer that ended it, so the parts add up.
-pub fn waits(page: &mut Page, run: &Run) {
-    let mut desktops: Vec<&DesktopOutcome> = run.desktops().collect();
-    desktops.sort_by_key(|desktop| desktop.wait);
-    let (count, hundredth) = (desktops.len(), desktops.len().div_ceil(100));
-    let groups = [&desktops[..], &desktops[count / 4..count - count / 4], &desktops[count - hundredth..]];
-    page.heading("What the desktops waited for");
-    page.table(&["A desktop's mean, seconds", "All", "The middle half", "The slowest 1%"]);
-    let mut row = |name, part: &dyn Fn(&DesktopOutcome) -> Duration| {
-        let total = |group: &[&DesktopOutcome]| group.iter().map(|desktop| part(desktop)).sum::<Duration>();
-        page.row(name, groups.map(|group| total(group).as_secs_f64() / group.len() as f64));
-    };
-    row("**The whole wait**", &|desktop| desktop.wait);
-    row("Attaching and opening", &|desktop| desktop.split.opening);
-    for (name, from, until) in [
-        ("Reads that took under 0.25 ms", 0, 256),
-        ("Up to 1 ms", 256, 1024),
-        ("Up to 4 ms", 1024, 4096),
-        ("Up to 33 ms", 4096, 32_768),
-        ("Longer", 32_768, u64::MAX),
-    ] {
-        let [from, until] = [from, until].map(|micros| Split::class_of(Duration::from_micros(micros)));
-        row(name, &|desktop| desktop.split.reads.iter().take(until).skip(from).map(|class| class.wait).sum());
-    }
-    row("Writes and flushes", &|desktop| desktop.split.writes);
-
-    let [.., slowest] = groups;
-    let [half, most] = [50, 90].map(|percent| rank(slowest.iter().map(|it| it.power_on.as_secs_f64()), percent));
-    let share = |machine: &Machine| {
-        let count = machine.desktops().filter(|desktop| desktop.wait >= slowest[0].wait).count();
-        (count > 0).then(|| format!("{} {count}", machine.name))
-    };
-    let machines = Vec::from_iter(run.hosts().into_iter().filter_map(share)).join(", ");
-    page.text(&format!(
-        "Half of the slowest 1% had powered on after {half:.0} s, and 90% after {most:.0} s. They ran on: {machines}."
-    ));
 }
