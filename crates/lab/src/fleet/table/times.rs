@@ -63,7 +63,7 @@ pub fn phases(page: &mut Page, run: &Run, planned: usize) {
         let last = machine.desktops().map(|desktop| desktop.power_on).max()?;
         (machine.desktops().count() == machine.planned).then(|| machine.clock(last))
     };
-    row("Machines: their hosts serve", of_machines(run, |machine| machine.reached(Step::DesktopsStart)));
+    row("Machines: their storm begins", of_machines(run, |machine| machine.reached(Step::DesktopsStart)));
     row("Machines: all their desktops have powered on", of_machines(run, last_power_on));
     row("Machines: all their desktops are ready", of_machines(run, Machine::all_ready));
     row("Machines: all their writes are logged", of_machines(run, Machine::all_logged));
