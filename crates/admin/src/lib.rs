@@ -48,6 +48,7 @@ pub(crate) use on_array::{ARRAY_ANSWERS_WITHIN, on_array, unless_array_fails};
 pub use operator::Operator;
 pub(crate) use operator::no_such_disk;
 pub use site::array::init_array;
+pub use site::df::{Df, Space};
 pub use site::recover::{Consent, delete_to_make_room, ensure_is_latest, recover};
 pub use site::status::{HostRow, HostState, Problem, Severity, Status, Totals};
 pub use site::top::{DiskLoad, HostLoad, Load, Rate, Sample, Top};

@@ -55,6 +55,7 @@ mod snapshot;
 mod spare;
 pub mod testing;
 mod upkeep;
+mod usage;
 mod view;
 mod writer;
 
@@ -83,5 +84,6 @@ pub use settings::Settings;
 pub use snapshot::Snapshot;
 pub use spare::{NeedlessSpares, Spare, extend_by_spare, store_extension};
 pub use upkeep::{Chore, Job, Prepared, confirm, needs_checkpoint};
+pub use usage::{Usage, usage};
 pub use view::View;
 pub use writer::{Writer, create};

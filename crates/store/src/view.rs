@@ -141,9 +141,14 @@ impl View {
 
     /// About how much its segments take, without those that only snapshots need.
     pub fn stored_bytes(&self) -> u64 {
+        self.segments().map(|(_, bytes)| bytes).fold(0, u64::saturating_add)
+    }
+
+    /// Each with its bytes. One that has batches since the checkpoint comes in several parts.
+    pub(crate) fn segments(&self) -> impl Iterator<Item = (FileId, u64)> {
         let rescued = self.0.rescues.iter().flat_map(|rescued| &rescued.segments);
-        let segments = self.0.checkpoint.segments.iter().chain(rescued).map(|segment| segment.bytes);
-        segments.chain(self.0.trail.iter().map(Position::length)).fold(0, u64::saturating_add)
+        let segments = self.0.checkpoint.segments.iter().chain(rescued).map(|segment| (segment.file, segment.bytes));
+        segments.chain(self.0.trail.iter().map(|position| (FileId::of(*position), position.length())))
     }
 
     /// Whether it is a plain disk whose home volume holds all that was written.

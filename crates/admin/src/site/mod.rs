@@ -1,6 +1,7 @@
 //! The commands on the whole site.
 
 pub(crate) mod array;
+pub(crate) mod df;
 pub(crate) mod recover;
 pub(crate) mod status;
 pub(crate) mod top;

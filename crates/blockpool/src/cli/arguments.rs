@@ -141,6 +141,11 @@ pub enum ClusterCommand {
     /// Each command first says what happens to how many. If one is interrupted, run it again. See docs/desktops.md.
     #[command(subcommand)]
     Desktops(super::desktops::DesktopsCommand),
+    /// Show what takes room on the array, by image, set and disk
+    ///
+    /// LIVE is what a disk has written and still reads, and COMPRESSED is the room that this takes. SNAPSHOTS is what only
+    /// those keep. GARBAGE is the rest, with maps and headers. Writes count once they are logged.
+    Df(super::df::DfArguments),
     /// Show the busiest hosts and disks, live
     ///
     /// Rates and mean latencies are those of the last two seconds. HITS is the share of reads that the array was spared.

@@ -1,8 +1,9 @@
 //! `blockpool desktops`. Switches are commented on as in `arguments.rs`.
 
+use super::flags::forced;
 use super::print;
 use anyhow::Result;
-use blockpool_admin::{Force, NameReuse, Operator, Run, SetRow};
+use blockpool_admin::{NameReuse, Operator, Run, SetRow};
 use clap::{Args, Subcommand};
 
 #[derive(Subcommand)]
@@ -126,7 +127,7 @@ async fn change(operator: Operator, command: DesktopsCommand) -> Result<()> {
     let naming = |operator: Operator, Reuse { reuse_name }| {
         operator.with_name_reuse(if reuse_name { NameReuse::Allow } else { NameReuse::IfUnread })
     };
-    let force = |Forced { force }| if force { Force::Yes } else { Force::No };
+    let force = |Forced { force }| forced(force);
     let run = |DryRun { dry_run }| if dry_run { Run::Dry } else { Run::Real };
     match command {
         DesktopsCommand::Create { name, image, count, persistent, reuse, dry } => {

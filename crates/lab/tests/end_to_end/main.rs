@@ -15,6 +15,7 @@ mod copies;
 mod deleting;
 mod departures;
 mod desktops;
+mod df;
 mod disk_names;
 mod fence_agent;
 mod file_back_end;
