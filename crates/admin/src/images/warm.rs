@@ -5,7 +5,7 @@ use crate::hosts::contacts::LiveHosts;
 use crate::images::borrow::{Search, sample};
 use anyhow::{Result, ensure};
 use blockpool_block::{BLOCK_BYTES, Cell, Fingerprint, Image};
-use blockpool_pool::boot_trace::{Step, is_kept_resident};
+use blockpool_pool::boot_trace::{Step, is_kept_resident, is_probe};
 use bytesize::ByteSize;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -20,8 +20,6 @@ const POLL: Duration = Duration::from_millis(200);
 /// Loading has ended when the pool has gained none of the sample for this long.
 const STALLED_AFTER: Duration = Duration::from_secs(15);
 
-/// More than a firmware reads of a disk that it can't boot, and less than any kernel.
-pub(crate) const LEAST_BOOT_BYTES: u64 = 256 << 10;
 /// A save of this many blocks has over a thousand steps, and so a boot.
 const LONG_SAVE_BLOCKS: u64 = 4;
 
@@ -61,7 +59,7 @@ impl Operator {
     /// `status` asks this of every image, so a long trace is judged by its header alone.
     pub(crate) async fn has_boot(&self, image: &Image) -> Result<bool> {
         let is_long = self.trace_headers(image.volume.id).await?.iter().any(|(_, it)| it.blocks() >= LONG_SAVE_BLOCKS);
-        Ok(is_long || bytes_of(&self.trace_of(image).await?) >= LEAST_BOOT_BYTES)
+        Ok(is_long || !is_probe(&self.trace_of(image).await?))
     }
 
     /// Returns once the pool and every host have the whole boot, or take no more of it.

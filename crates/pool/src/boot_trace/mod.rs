@@ -12,7 +12,7 @@ mod translate;
 pub use disk_boots::{DiskBoot, DiskBoots, LONGEST_BOOT};
 pub use file::{Header, SLOTS, Unusable, decode, encode, slot_start};
 pub use merge::merge;
-pub use recognise::{is_boot, is_kept_resident};
+pub use recognise::{LEAST_BOOT_BYTES, is_boot, is_kept_resident, is_probe};
 pub(crate) use step::by_page;
 pub use step::{BOOTS, Boot, MAX_STEPS, Step};
 pub use translate::{Places, translate};

@@ -1,8 +1,10 @@
 //! Tells a boot from other reading.
 
 use super::Step;
-use blockpool_block::{ImageId, Set};
+use blockpool_block::{BLOCK_BYTES, ImageId, Set};
 
+/// More than a tool reads that looks at a header, or a firmware of a disk that it can't boot. Less than any kernel.
+pub const LEAST_BOOT_BYTES: u64 = 256 << 10;
 /// A desktop that wakes up or migrates looks like one that boots, but reads less than one part in this many.
 const LEAST_SHARE_OF_A_BOOT: usize = 4;
 /// A backup looks like one too, but all except one in this many of its reads are in the order of their addresses.
@@ -13,6 +15,12 @@ const LEAST_SCAN_STEPS: usize = 4096;
 const SLACK_READS: u64 = 128;
 /// A trace of no more pages than this is a look at a disk, and isn't worth room on every host.
 const PAGES_OF_NO_BOOT: usize = 128;
+
+/// Such readers must have no vote, since with three of them a block needs two votes, and a lone boot has one.
+pub fn is_probe(steps: &[Step]) -> bool {
+    let blocks = steps.iter().map(|step| u64::from(step.blocks()));
+    blocks.take(LEAST_BOOT_BYTES as usize / BLOCK_BYTES).sum::<u64>() * (BLOCK_BYTES as u64) < LEAST_BOOT_BYTES
+}
 
 /// `usual_steps` is the length of other boots of the same content.
 pub fn is_boot(steps: &[Step], usual_steps: usize) -> bool {

@@ -77,6 +77,16 @@ fn after_every_host_has_restarted_a_desktop_that_differs_hardly_waits_and_little
 }
 
 #[test]
+fn tools_that_read_only_a_header_do_not_outvote_the_first_boot() {
+    let mut cluster = cluster();
+    (1..=5).for_each(|reader| _ = cluster.boot_and_rest(reader, &[0]));
+    cluster.boot_and_rest(0, &order(0));
+    cluster.restart();
+    let waits = cluster.boot(1, 9, &order(0));
+    assert!(waits < STEPS / 30, "{waits}");
+}
+
+#[test]
 fn a_boot_that_never_pauses_is_saved_within_a_minute() {
     let mut cluster = cluster();
     for addr in &order(0)[..600] {

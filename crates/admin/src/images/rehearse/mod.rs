@@ -5,11 +5,11 @@
 pub(crate) mod firmware;
 pub(crate) mod vm;
 
-use crate::images::warm::{BootInPool, LEAST_BOOT_BYTES};
+use crate::images::warm::BootInPool;
 use crate::{Operator, notice};
 use anyhow::{Context, Result, ensure};
 use blockpool_block::{BLOCK_BYTES, Image};
-use blockpool_pool::boot_trace::{Boot, LONGEST_BOOT};
+use blockpool_pool::boot_trace::{Boot, LEAST_BOOT_BYTES, LONGEST_BOOT};
 use bytesize::ByteSize;
 use firmware::{Firmware, TABLES_BYTES};
 use std::os::unix::fs::FileTypeExt;
