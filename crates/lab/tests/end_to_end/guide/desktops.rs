@@ -61,6 +61,7 @@ pub fn a_set_is_made_patched_and_rolled_back(guide: &Procedure) {
     site.run(guide.next("250").with("250", "8"));
     site.run(guide.next("virsh shutdown"));
     ["sales-0001", "sales-0003", "sales-0008"].iter().for_each(|disk| site.assert_holds(ANY, disk, &old));
+    assert!(site.run(guide.quoted("blockpool df")).contains("set of 8"));
     site.run(guide.next("desktops delete").with("100", "2"));
     assert_eq!(site.sh(ANY, "blockpool desktops list --json; blockpool disk list --json"), "[]\n[]\n");
 }
