@@ -215,3 +215,47 @@ fn lost_messages_an_outage_and_an_image_that_cannot_be_read_only_postpone_the_ot
     cluster.bed.run_for(700 * SECOND);
     cluster.assert_on_all_hosts(2, &boot);
 }
+
+#[test]
+fn every_read_ends_right_while_boots_are_pulled_through_loss_disorder_and_changes_of_membership() {
+    let mut found_by_fingerprint = 0;
+    for seed in 0..12 {
+        let (mut random, mut loss) = (Random::new(seed), Random::new(!seed));
+        let mut cluster = Cluster::without_prewarming(HOSTS, 50 + random.below(5000) as usize);
+        let boots = [SHIFT, 0, 0].map(boot_from);
+        (0..).zip(&boots).for_each(|(id, boot)| cluster.save_trace(id, boot));
+        cluster.bed.disorder = Some(Duration::from_millis(random.below(100)));
+        cluster.bed.tamper = Box::new(move |_, _, _| loss.below(20) > 0);
+        let (mut reads, mut pins) = (Vec::new(), Vec::new());
+        for _ in 0..200 {
+            let (host, id) = (random.below(HOSTS as u64) as usize, random.below(3));
+            let peer = cluster.bed.hosts[random.below(HOSTS as u64) as usize].id;
+            match random.below(40) {
+                0 => cluster.bed.set_members((0..HOSTS).filter(|_| random.below(8) > 0)),
+                1 => cluster.bed.call(host, |pool, now| pool.handle_link_down(now, peer)),
+                2 => cluster.bed.call(host, |pool, _| pool.handle_image_checked(&image(id))),
+                3 => pins = own_blocks(0..40).into_iter().map(|it| cluster.bed.hosts[host].store.pin(it)).collect(),
+                4..8 => cluster.list(&[id], &[(id + 1) % 3, (id + 2) % 3][random.below(2) as usize..], Duration::ZERO),
+                _ => {
+                    let start = boots[id as usize][random.below(2 * PAGES) as usize];
+                    reads.push((id, start..start + 1 + random.below(12)));
+                    cluster.start_read(host, &image(id), reads[reads.len() - 1].1.clone());
+                }
+            }
+            cluster.bed.run_for(Duration::from_millis(random.below(400)));
+            assert!(cluster.bed.hosts.iter().all(|host| host.store.used_bytes() <= host.store.capacity_bytes()));
+        }
+        drop(pins);
+        let mut found = Vec::from_iter(reads.iter().map(|_| cluster.next_found()));
+        found.sort_by_key(|(tag, _)| *tag);
+        for ((_, blocks), (id, range)) in found.into_iter().zip(reads) {
+            assert_eq!(blocks, Vec::from_iter(range.map(|addr| content(id, addr))), "seed {seed}");
+        }
+        for (host, (id, boot)) in (0..HOSTS).flat_map(|host| (0..).zip(&boots).map(move |it| (host, it))) {
+            cluster.hits(host, id, boot);
+        }
+        assert_eq!(cluster.sum(|stats| stats.answers_rejected), 0, "seed {seed}");
+        found_by_fingerprint += cluster.sum(|stats| stats.blocks_found_by_fingerprint);
+    }
+    assert!(found_by_fingerprint > 0);
+}
