@@ -1,4 +1,4 @@
-//! Loads this home's pages of boot traces into the pool, in order, whenever the array has nothing better to do.
+//! Loads this home's pages of the boot traces that the operator wants in the pool, in order, whenever the array has nothing better to do.
 
 use crate::image::Images;
 use crate::message::Need;

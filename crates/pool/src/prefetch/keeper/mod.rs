@@ -1,7 +1,7 @@
 //! The traces of the images whose *keeper* this host is. Each image has one in each cell, placed like a page's home.
 //!
 //! The keeper collects a few desktops' `boots`, and holds them in `storage` on the array. It tells each reader's host
-//! the next stretch of the trace, and has the homes load what lies further ahead. It tells all hosts which pages to keep resident.
+//! the next stretch of the trace, and tells all hosts which pages to keep resident.
 
 mod boots;
 mod resident;
@@ -12,7 +12,7 @@ use crate::io::Io;
 use crate::members::Members;
 use crate::message::{AskTrace, MAX_STRETCH_STEPS, Message, NEAR_STEPS, Report, Stretch};
 use crate::page::Mask;
-use blockpool_block::{ArrayResult, BLOCK_BYTES, Image, ImageId, Incarnation, Set, Time};
+use blockpool_block::{ArrayResult, Image, ImageId, Incarnation, Time};
 use boots::Boots;
 use resident::ResidentPages;
 use std::collections::BTreeMap;
@@ -27,13 +27,7 @@ const STEP_BYTES: usize = 64;
 const IMAGE_BYTES: usize = 1024;
 /// A stretch is this long, and twice as long again as what its reader has followed so far.
 const FIRST_STRETCH_STEPS: usize = 4 * NEAR_STEPS;
-/// The homes load this many times as far ahead of a reader as it has followed the trace,
-const PRELOAD_LEAD: usize = 32;
-/// but no more than one part in this many of the pool. On a full pool, more would be evicted before it was read.
-const PRELOAD_SHARE: usize = 64;
-/// When no reader has been on the trace for this long, what was loaded may have been evicted.
-const PRELOAD_LASTS: Duration = Duration::from_secs(60);
-/// The trace is loaded in batches of this many steps, in each of which a page is loaded in one go.
+/// For the operator, the trace is loaded in batches of this many steps, in each of which a page is loaded in one go.
 const PRELOAD_BATCH_STEPS: usize = 256;
 const PRELOAD_MESSAGE_PAGES: usize = 4096;
 /// An image that had no trace this long ago may have got one from a command, or from another cell.
@@ -43,9 +37,6 @@ struct Kept {
     image: Image,
     boots: Boots,
     storage: Storage,
-    /// The batches that the homes have been told to load.
-    preloaded: Set<usize>,
-    last_followed: Time,
     last_used: Time,
     /// The whole trace is to be loaded, once it has been read from the array.
     wants_warming: bool,
@@ -91,8 +82,7 @@ impl Keeper {
     }
 
     /// A reader that isn't on the trace gets no answer.
-    pub fn handle_ask(&mut self, io: &mut Io, members: &Members, from: Incarnation, ask: &AskTrace) {
-        let preload_blocks = self.memory_bytes / BLOCK_BYTES * members.homes().len() / PRELOAD_SHARE;
+    pub fn handle_ask(&mut self, io: &mut Io, from: Incarnation, ask: &AskTrace) {
         let (now, kept) = (io.now(), self.open(io, &ask.image));
         kept.boots.merge_if_grown(now);
         if let Some(place) = kept.boots.locate(&ask.landmarks) {
@@ -104,11 +94,6 @@ impl Keeper {
                 from,
                 Message::Stretch(Stretch { image: ask.image.id, reader: ask.reader, steps, cursor, is_last }),
             );
-
-            if now.since(std::mem::replace(&mut kept.last_followed, now)) > PRELOAD_LASTS {
-                kept.preloaded.clear();
-            }
-            kept.preload_ahead(io, members, place, ask.followed as usize * PRELOAD_LEAD, preload_blocks);
         }
         self.make_way();
     }
@@ -165,8 +150,6 @@ impl Keeper {
             image: image.clone(),
             boots: Boots::new((self.memory_bytes / MEMORY_SHARE / STEP_BYTES).min(MAX_STEPS)),
             storage: Storage::open(io, image.volume.id, self.saves),
-            preloaded: Set::default(),
-            last_followed: io.now(),
             last_used: io.now(),
             wants_warming: false,
             boot_askers: BTreeMap::new(),
@@ -189,21 +172,6 @@ impl Keeper {
 impl Kept {
     fn bytes(&self) -> usize {
         IMAGE_BYTES + self.boots.bytes() + self.resident.bytes()
-    }
-
-    fn preload_ahead(&mut self, io: &mut Io, members: &Members, place: usize, most_steps: usize, most_blocks: usize) {
-        let batches = self.boots.trace().chunks(PRELOAD_BATCH_STEPS).enumerate().skip(place / PRELOAD_BATCH_STEPS);
-        let (mut steps, mut blocks) = (Vec::new(), 0);
-        for (number, batch) in batches.take(most_steps / PRELOAD_BATCH_STEPS) {
-            blocks += batch.iter().map(|step| step.blocks() as usize).sum::<usize>();
-            if blocks > most_blocks {
-                break;
-            }
-            if self.preloaded.insert(number) {
-                steps.extend(batch);
-            }
-        }
-        preload(io, members, &self.image, &steps);
     }
 
     fn warm_if_wanted(&mut self, io: &mut Io, members: &Members) {
