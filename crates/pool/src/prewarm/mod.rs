@@ -64,7 +64,10 @@ impl Prewarmer {
     }
 
     /// A guest here has read an image.
-    pub fn note_read(&mut self, now: Time, is_miss: bool) {
+    pub fn note_read(&mut self, now: Time, is_miss: bool, is_on_trace: bool) {
+        if is_on_trace {
+            self.boots.quiet.await_boot(now);
+        }
         self.boots.quiet.put_off(now, if is_miss { AFTER_MISS } else { AFTER_HIT });
     }
 

@@ -7,6 +7,8 @@ use std::time::Duration;
 pub const AFTER_MISS: Duration = Duration::from_millis(30);
 /// A boot makes thousands of reads a second.
 pub const AFTER_HIT: Duration = Duration::from_millis(2);
+/// A boot may pause for seconds, and what is pulled then is still in the way when it goes on.
+const BOOT_PAUSE: Duration = Duration::from_secs(10);
 const MOST_PUT_OFF: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -19,6 +21,11 @@ impl Quiet {
     }
 
     pub fn put_off(&mut self, now: Time, by: Duration) {
-        self.0 = (self.0.max(now) + by).min(now + MOST_PUT_OFF);
+        self.0 = self.0.max((self.0.max(now) + by).min(now + MOST_PUT_OFF));
+    }
+
+    /// A guest is in the middle of its boot.
+    pub fn await_boot(&mut self, now: Time) {
+        self.0 = now + BOOT_PAUSE;
     }
 }

@@ -197,6 +197,18 @@ fn a_host_pulls_nothing_while_its_guest_boots() {
     cluster.list(&[2], &[], Duration::ZERO);
     cluster.boot(0, 1, &scattered(1 << 17, 2000));
     assert_eq!(cluster.bed.hosts[0].pool.stats().resident_bytes, 0);
+    cluster.bed.run_for(15 * SECOND);
+    cluster.assert_on_all_hosts(2, &boot);
+}
+
+#[test]
+fn a_host_pulls_nothing_in_the_pauses_of_a_boot() {
+    let (mut cluster, boot) = with_two_boots(1 << 15);
+    for part in boot.chunks(100) {
+        cluster.boot(0, 1, part);
+        cluster.list(&[0, 2], &[], 5 * SECOND);
+    }
+    assert_eq!(cluster.bed.hosts[0].pool.stats().resident_bytes, 0);
     cluster.bed.run_for(10 * SECOND);
     cluster.assert_on_all_hosts(2, &boot);
 }
