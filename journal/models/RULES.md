@@ -85,6 +85,7 @@ After `attach --as NAME` the export is the constant `DISK@NAME`. It works only a
 First end the token's older connections, and drop their unnumbered writes. A `--multi-conn` token, for tools that never reconnect, keeps them.
 
 **A4. Writes.** Number a connection's writes in order of arrival, and only while serving a head that names its token as current. Check at that moment. If the head names it so and you don't serve, take over.
+While a write waits for a block's old content, a later one that shares no block with any waiting write may pass. The models have no partial blocks, so that is [simulated](../bugs/partial-write-holds-up-later-writes.md).
 A connection whose token is gone stays open, answers FLUSH unless a reset, a revert or a reopen has come since, and fails reads and writes, waiting ones too, with EPERM.
 
 **A5. Incoming.** `attach --incoming` adds the incoming token. It is refused if there is one already, if there is no current one, if the current one has the same host and NAME, or if `--from HOST` is not the current one's host.

@@ -327,7 +327,7 @@ fn spawn_reading(disk: &Disk, state: &mut State, id: RequestId, work: impl Async
 /// A5. Such a write is as harmless as a read, unless an earlier one to the same blocks is waiting.
 fn answer_if_unchanged(disk: &Disk, state: &mut State, id: RequestId, write: &Write) {
     let (range, serial) = (write.blocks(), write.serial);
-    let overlaps = |earlier: &Write| earlier.blocks().start < range.end && range.start < earlier.blocks().end;
+    let overlaps = |earlier: &Write| earlier.shares_block_with(write);
     if state.connections.get(&id.connection).is_none_or(|connection| connection.writes.iter().any(overlaps)) {
         return;
     }

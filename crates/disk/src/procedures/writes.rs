@@ -15,7 +15,8 @@ use blockpool_block::{Block, BlockAddr, Standing};
 use blockpool_store::Epoch;
 use std::time::Duration;
 
-/// The old content of partial blocks is fetched for this many waiting writes of a connection at once.
+/// The old content of partial blocks is fetched for this many waiting writes of a connection at once. So many are also
+/// searched for one that may pass.
 const LOOK_AHEAD: usize = 64;
 /// A write that the next will probably complete sends for its last block only after this long.
 const WAIT_FOR_SEQUEL: Duration = Duration::from_millis(2);
@@ -35,7 +36,7 @@ pub(crate) fn number(disk: &Disk, state: &mut State) {
     // The oldest write goes first, unless it waits for the old content of a block.
     let mut passed_over = 0;
     loop {
-        let waiting = connections.iter_mut().filter_map(|(id, it)| Some((it.writes.front()?.serial, *id, it)));
+        let waiting = connections.iter_mut().filter_map(|(id, it)| Some((it.oldest_serial()?, *id, it)));
         let next = waiting.filter(|(serial, _, it)| *serial > passed_over && may_write(it)).min_by_key(|it| it.0);
         let Some((serial, id, connection)) = next else { break };
         if let Err(why) = admit(disk, owner, connection) {
@@ -107,7 +108,7 @@ fn hurry(disk: &Disk, owner: &mut Owner) {
     }
 }
 
-/// Takes a piece from the front of the connection's writes. It ends at a partial block whose old content is lacking.
+/// Takes a piece from the front of the connection's writes. It ends once all wait for the old content of a block.
 fn gather(disk: &Disk, owner: &mut Owner, id: ConnectionId, connection: &mut Connection) -> Pending {
     let mut pending = Pending { piece: Piece::new(&disk.memory.own, false), parts: Vec::new() };
     while !connection.writes.is_empty() && pending.piece.entries().len() < disk.memory.piece_writes {
@@ -136,7 +137,14 @@ fn gather(disk: &Disk, owner: &mut Owner, id: ConnectionId, connection: &mut Con
                     }
                     Some(Base::Loading { .. }) | None => {
                         load_bases(disk, owner, &pending.piece, connection);
-                        break;
+                        let has_base = |addr| {
+                            matches!(owner.bases.get(&addr), Some(Base::Loaded(_)))
+                                || numbered(owner, &pending.piece, addr).is_some()
+                        };
+                        match connection.let_one_pass(LOOK_AHEAD, has_base) {
+                            true => continue,
+                            false => break,
+                        }
                     }
                 },
             };

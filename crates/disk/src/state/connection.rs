@@ -20,7 +20,7 @@ pub(crate) struct Connection {
     pub premise: Premise,
     /// Its client has said goodbye or hung up.
     pub has_departed: bool,
-    /// In order of arrival (A4).
+    /// In order of arrival, but for the first, which may be passing the others (A4).
     pub writes: VecDeque<Write>,
     /// The offset at which its last write ended.
     pub written_to: u64,
@@ -87,6 +87,22 @@ impl Connection {
         self.writes.push_back(write);
     }
 
+    pub fn oldest_serial(&self) -> Option<u64> {
+        self.writes.iter().take(2).map(|write| write.serial).min()
+    }
+
+    /// For when the first write waits. Puts before it the next of so many that lacks no old content, and shares no block
+    /// with an earlier one (A4). Says whether there was any.
+    pub fn let_one_pass(&mut self, among: usize, has_base: impl Fn(BlockAddr) -> bool) -> bool {
+        let may_pass = |&place: &usize| {
+            let write = &self.writes[place];
+            !self.writes.range(..place).rev().any(|earlier| earlier.shares_block_with(write))
+                && write.partial_blocks().all(&has_base)
+        };
+        let passing = (1..self.writes.len().min(among)).find(may_pass).and_then(|place| self.writes.remove(place));
+        passing.map(|write| self.writes.push_front(write)).is_some()
+    }
+
     /// The block that the write at this place and the next one cover together, so that neither needs its old content.
     pub fn shared_block(&self, place: usize) -> Option<BlockAddr> {
         let (one, next) = (&self.writes.get(place)?.bytes, &self.writes.get(place + 1)?.bytes);
@@ -137,6 +153,11 @@ impl Write {
 
     pub fn blocks(&self) -> BlockRange {
         blocks_of(self.bytes.start, self.bytes.end - self.bytes.start)
+    }
+
+    pub fn shares_block_with(&self, other: &Write) -> bool {
+        let (own, others) = (self.blocks(), other.blocks());
+        own.start < others.end && others.start < own.end
     }
 
     pub fn is_begun(&self) -> bool {

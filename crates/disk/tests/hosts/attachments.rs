@@ -107,10 +107,10 @@ fn a_handshake_ends_the_tokens_older_connection_and_drops_its_writes() {
     let (mut rig, disk, token, older) = running_guest();
     rig.ask(older, write_of(1, 1));
     rig.command(0, disk, Command::Drain).unwrap();
-    // The first of these waits for the rest of its block, so neither is numbered.
+    // The first of these waits for the rest of its block, which the second shares, so neither is numbered.
     rig.hang(|_| true);
     rig.submit(older, Request::Write { offset: 4096, data: vec![9].into() });
-    rig.submit(older, fill_first_block(2));
+    rig.submit(older, Request::write(0, vec![2; 2 * BLOCK_BYTES].into()));
     rig.connect(0, disk, Some(token));
     rig.run_millis(10);
     rig.mend_array();

@@ -1,9 +1,10 @@
 //! Disks whose files hang or fail, beside a sound one on the same host.
 
 use crate::faults::{Access, io_error};
-use crate::guests::{Client, write_of};
+use crate::guests::{Client, block, read_of, write_of};
 use crate::rig::Rig;
-use blockpool_block::{ArrayError, DiskId};
+use blockpool_block::{ArrayError, BLOCK_BYTES, DiskId};
+use blockpool_disk::{Command, Reply, Request};
 use std::time::Duration;
 
 fn spread(count: u64) -> impl Iterator<Item = u64> {
@@ -173,4 +174,34 @@ fn a_drain_is_said_to_be_long_only_if_the_array_is_slow() {
     assert!(stats.dirty_bytes > 0 && stats.drain_estimate.as_secs() == 0, "{stats:?}");
     rig.run(60);
     assert!(rig.stats(0).drain_estimate.as_secs() >= 10);
+}
+
+#[test]
+fn a_write_that_waits_for_a_blocks_old_content_holds_up_only_those_to_its_blocks() {
+    let mut rig = Rig::of(4);
+    let disk = rig.create();
+    let first = rig.attach(0, disk);
+    rig.write(first, 0, 8);
+    rig.disconnect(first);
+    rig.command(0, disk, Command::Drain).unwrap();
+    (0..2).for_each(|host| rig.kill(host));
+    let client = rig.attach(2, disk);
+    rig.write(client, 20, 1);
+    rig.hang(|_| true);
+    let sector = |addr: u64| Request::write(addr * BLOCK_BYTES as u64 + 512, vec![7; 512].into());
+    // Each of these shares a block with the one before it.
+    let held = [sector(0), write_of(0, 2), write_of(1, 2), sector(2)].map(|write| rig.submit(client, write));
+    let free = [write_of(4, 2), sector(20), sector(4)].map(|write| rig.submit(client, write));
+    rig.run(1);
+    assert!(free.iter().all(|cookie| matches!(rig.take_reply(*cookie), Some(Reply::Written))));
+    assert!(held.iter().all(|cookie| rig.take_reply(*cookie).is_none()));
+
+    rig.mend_array();
+    held.into_iter().for_each(|cookie| assert!(matches!(rig.run_until(|rig| rig.take_reply(cookie)), Reply::Written)));
+    let Reply::Blocks(blocks) = rig.ask(client, read_of(0, 6)) else { panic!("the read has failed") };
+    for (addr, read) in (0..).zip(blocks) {
+        let mut expected = *block(addr + 1);
+        expected[512..1024].fill(if [2, 4].contains(&addr) { 7 } else { 0 });
+        assert!(*read == expected, "block {addr}");
+    }
 }

@@ -3,6 +3,9 @@
 //! The rules put all writes in one order: by the epoch that made their token current, then by connection (A3), then by
 //! arrival (A4). The disk is always the result of some of them in that order, among which are all that are known to
 //! have landed. The history is told only what guests and commands see, and which heads land.
+//!
+//! There is one exception. A write may *wait* for a block's old content, if it covers a part of one, or shares a block with
+//! an unanswered write that may wait. Its connection's writes to other blocks pass it, until it is known to have landed.
 
 use super::content::{CELLS, Value};
 use super::verdict::{Checked, Verdict};
@@ -30,6 +33,20 @@ struct Version {
     source: Source,
     invoked: Time,
     fate: Fate,
+    /// It may wait, and has no answer yet.
+    may_hold_up: bool,
+    /// Its connection's writes up to this serial number may have passed it.
+    passed_through: u64,
+}
+
+impl Version {
+    fn new(value: Option<Value>, source: Source, invoked: Time, fate: Fate) -> Version {
+        Version { value, source, invoked, fate, may_hold_up: false, passed_through: 0 }
+    }
+
+    fn land(&mut self, last_serial: u64) {
+        (self.fate, self.passed_through) = (Fate::Landed, self.passed_through.min(last_serial));
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,17 +73,14 @@ pub(crate) struct History {
     durable: Vec<Rank>,
     /// Only writes from then on can be expected to be durable, since the array has gone back.
     durable_from: Time,
+    /// That of the last write that a guest has sent.
+    last_serial: u64,
 }
 
 impl History {
     pub fn new(values: &[Value]) -> History {
-        let first = |value: &Value| Version {
-            value: Some(*value),
-            source: Source::Whole(0),
-            invoked: Time::default(),
-            fate: Fate::Landed,
-        };
-        let (eras, revoked_at, durable_from) = Default::default();
+        let first = |value: &Value| Version::new(Some(*value), Source::Whole(0), Time::default(), Fate::Landed);
+        let (eras, revoked_at, durable_from, last_serial) = Default::default();
         let (landed, durable) = (vec![Rank::default(); CELLS], vec![Rank::default(); CELLS]);
         History {
             cells: values.iter().map(|it| vec![first(it)]).collect(),
@@ -75,6 +89,7 @@ impl History {
             landed,
             durable,
             durable_from,
+            last_serial,
         }
     }
 
@@ -105,8 +120,19 @@ impl History {
     pub fn invoke(&mut self, now: Time, source: Source, start: usize, values: impl IntoIterator<Item = Option<Value>>) {
         let is_revoked = matches!(source, Source::Guest { token, .. } if self.revoked_at.contains_key(&token));
         let fate = if is_revoked { Fate::Gone } else { Fate::Unknown };
+        let values = Vec::from_iter(values.into_iter().take(CELLS - start));
+        let (end, mut may_wait) = (start + values.len(), false);
+        if let Source::Guest { connection, serial, .. } = source {
+            let holds_up = |it: &Version| {
+                it.may_hold_up && matches!(it.source, Source::Guest { connection: its, .. } if its == connection)
+            };
+            let blocks = start & !1..end.next_multiple_of(2);
+            may_wait = blocks != (start..end) || self.cells[blocks].iter().flatten().any(holds_up);
+            self.last_serial = serial;
+        }
+        let passed_through = if may_wait { u64::MAX } else { 0 };
         for (versions, value) in self.cells[start..].iter_mut().zip(values) {
-            versions.push(Version { value, source, invoked: now, fate });
+            versions.push(Version { may_hold_up: may_wait, passed_through, ..Version::new(value, source, now, fate) });
         }
     }
 
@@ -119,7 +145,8 @@ impl History {
             let Some(version) = versions.find(|it| it.source == source && it.fate != Fate::Gone) else {
                 return Verdict::RevokedWrites.because(format!("{source:?} is acknowledged, but can't have landed"));
             };
-            version.fate = Fate::Landed;
+            version.land(self.last_serial);
+            version.may_hold_up = false;
             self.landed[cell] = self.landed[cell].max(rank);
         }
         Ok(())
@@ -190,7 +217,7 @@ impl History {
             let (rank, index) = self.explain(cell, value, floor.ranks[cell], Verdict::StaleRead)?;
             let newest = self.candidates(cell, value).max().map_or(rank, |(newest, _)| newest);
             if newest == rank {
-                self.cells[cell][index].fate = Fate::Landed;
+                self.cells[cell][index].land(self.last_serial);
             }
             self.landed[cell] = self.landed[cell].max(rank);
             // What a revoked token has written is visible by then, or never will be.
@@ -223,14 +250,13 @@ impl History {
     pub fn check_state(&self, floor: &Floor, values: &[Option<Value>], if_old: Verdict) -> Checked {
         let newest = self.check_cells(floor, values, if_old)?;
         for (cell, value) in readable(values) {
-            let landed =
-                self.cells[cell].iter().filter(|it| it.fate == Fate::Landed).filter_map(|it| self.rank(it.source));
-            self.explain(
-                cell,
-                value,
-                landed.filter(|rank| *rank < newest).max().unwrap_or_default(),
-                Verdict::NeverHad,
-            )?;
+            let precedes = |it: &Version| {
+                let rank @ (era, connection, _) = self.rank(it.source)?;
+                let is_passed = (era, connection) == (newest.0, newest.1) && newest.2 <= it.passed_through;
+                (it.fate == Fate::Landed && rank < newest && !is_passed).then_some(rank)
+            };
+            let floor = self.cells[cell].iter().filter_map(precedes).max().unwrap_or_default();
+            self.explain(cell, value, floor, Verdict::NeverHad)?;
         }
         Ok(())
     }
@@ -273,6 +299,39 @@ mod tests {
             |values: [Value; 2]| history.check_state(&history.durable_floor(), &values.map(Some), Verdict::DurableLost);
         assert_eq!([[0, 0], [7, 0], [7, 8]].map(check), [Ok(()), Ok(()), Ok(())]);
         assert_eq!(check([0, 8]).unwrap_err().verdict, Verdict::NeverHad);
+    }
+
+    #[test]
+    fn only_a_write_that_may_wait_is_passed_and_only_before_its_answer() {
+        // The earlier writes' cells, how many are answered before the last is sent, and whether that may be there alone.
+        for (earlier, answered, may_pass) in [
+            (&[(0, 1)][..], 0, true),
+            (&[(0, 1)], 1, false),
+            (&[(0, 2)], 0, false),
+            (&[(0, 1), (0, 4)], 0, true),
+            (&[(0, 1), (2, 2)], 0, false),
+        ] {
+            let mut history = History::new(&[0; CELLS]);
+            history.make_current(TOKEN, 2);
+            let source = |serial| Source::Guest { token: TOKEN, connection: 1, serial };
+            let writes = Vec::from_iter((1..).zip(earlier.iter().copied().chain([(4, 2)])));
+            for &(serial, (start, count)) in &writes {
+                history.invoke(Time::default(), source(serial), start, vec![Some(serial); count]);
+                if serial <= answered {
+                    history.acknowledge(source(serial), start..start + count).unwrap();
+                }
+            }
+            writes
+                .iter()
+                .for_each(|&(it, (start, count))| history.acknowledge(source(it), start..start + count).unwrap());
+            let last = writes.len() as Value;
+            let state = history.check_state(
+                &history.durable_floor(),
+                &[0, 0, 0, 0, last, last].map(Some),
+                Verdict::DurableLost,
+            );
+            assert_eq!(state.is_ok(), may_pass, "{earlier:?}, {answered}");
+        }
     }
 
     #[test]
