@@ -37,3 +37,12 @@ A third host finds the notice and waits too, which is what the first plan lacked
 An old read now takes a witness that goes back during the notice, is put right before its end, and goes back again. Or it takes a host whose clock stands still through the notice, and then a witness that has gone back.
 
 `a_deposed_lone_owner_believes_neither_…` in succession.rs plays the worst timing in virtual time.
+
+## Readers of closed disks
+
+A backup of a closed disk needs both the array and etcd for each read, so it waits while either is down. Two cures were weighed, and neither was built.
+
+| Option | Against |
+|---|---|
+| The reader's host takes a lone head | Each backup would then raise the epoch, so a copy of the folder from before it would count as old. Every host's readers of a shared disk would go through one owner, and a start would wait 3 s if that is dead |
+| Watch the closed head, and believe either witness | A taker of a closed disk gives no notice. One witness that goes back between two questions would allow old reads. A notice would add 3 s to every start |

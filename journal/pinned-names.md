@@ -27,6 +27,9 @@ The first idea was to look for libnbd in `/proc/PID/maps`. That needs `CAP_SYS_P
 The handshake works everywhere, and a relay passes it on unchanged. QEMU and nbdkit always ask for a metadata context, and nbd-client never asks for the block size. Any other client that asks for the block size is taken
 to open its exports itself. Only QEMU's and libnbd's handshakes were tried. Three of libnbd's tools ask for a context too, and are known by name. Whatever is left counts as a relay, which errs towards a refusal.
 
+`script-without-goodbye-closes-plain-name` stays for that reason. By reading, a libnbd script that asks for block status has QEMU's handshake, and ends like a relay that is killed.
+Its sockets and libraries would tell, but reading those takes `CAP_SYS_PTRACE`, with which the daemon could also write any process's memory. Knowing `nbdsh` by its name would only pass the script.
+
 ## The notes of 0.3.0
 
 `relayed-reader-of-0-3-0-mixes` was first put down to 0.3.0 leaving no note of a reader behind a relay. It leaves one, under the relay's process. A forking relay ends that process with the connection, so the new daemon took the reader for gone.

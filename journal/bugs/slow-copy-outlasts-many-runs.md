@@ -12,6 +12,7 @@
 | Make the file after the rename | A sound snapshot from between the two is refused. With 4,000 desktops that start, some disk often is in that state |
 | Make the takeover depend on the file | A full array, or one whose files hang, would stop failovers |
 | A head bit that says whether the file was made | Where it wasn't, the bug stays |
+| Spend the array's reserve on it | Without inodes, 16 starts would use up what rescues and `recover` need |
 | **Wait half a second for it, beside the copying of the log, and try again every 10 s** | A snapshot of an array that takes no new file needs `--allow-older` for disks that are open and have logged nothing |
 
 **Cost.** Two ops for each open epoch. The 16 remembered `.epoch` files are one again.

@@ -22,6 +22,7 @@ const NOT_COUNTED: &[&str] = &[
     "/blockpool/generation",
     "/blockpool/latest-visit",
     "/blockpool/members/",
+    "/blockpool/read-by/",
     "/blockpool/runs/",
     "/blockpool/witnesses/",
     "/blockpool/last-change/",
