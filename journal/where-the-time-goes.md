@@ -68,7 +68,7 @@ The machines are virtual, on AMD EPYC, and reach each other through tunnels with
 
 ¹ From the hosts' logs of their takeovers. That daemon had no such metric, so the lab's figure for it had been 0 on real processes since 95a5049c.
 
-**Only 266 of the 4,000 disks were checked on the array,** and all of those were right. They are those of four machines: one that had many of the slowest desktops, two that lost a link, and one that often lost the array.
+**Only 265 of the 4,000 disks were checked on the array,** and all of those were right. They are those of four machines: one that had many of the slowest desktops, two that lost a link, and one that often lost the array.
 They took 38 s. A check of all at once had not ended anywhere after 270 s, and was stopped.
 
 ### How the limit is counted
@@ -108,7 +108,7 @@ Desktops by what their machine was doing during their own boot. Each cell is the
 ### What this run doesn't show
 
 - **Yesterday's storm had only 60 desktops,** so most hosts had never run most images. The hosts then had about 95 s of rest. After a whole storm this build would start with more of each boot on each host. The second half of the run is nearer to that.
-- **These machines were quiet.** Those of the two runs below lost 0.9 of their cores in the median, and these lost 0.12. So the figures can't be compared, and a gain needs both builds on the same machines.
+- **These machines were quiet.** Those of the two runs below lost 0.9 of their cores in the median, and these lost 0.1. So the figures can't be compared, and a gain needs both builds on the same machines.
 
 ## Earlier runs, at 413b4366
 
@@ -128,5 +128,4 @@ The late logging led to [the pacer's floor](a-floor-for-logging.md).
 ## Wrong guesses
 
 - We expected the hosts to be short of cores, as they had been on the noisy machines. These were three quarters idle, and still took 2.5 times the limit.
-- We expected alike images to move less. This build fetches by address, and so moved as much as six unrelated boots would fill.
 - The first table ranked machines by their means over the whole run, and showed little: the slowest tenth lost 0.26 cores, and received as much as the others. Neighbours and fetching both come in bouts, so a machine must be measured during the boot in question.
