@@ -49,7 +49,7 @@ const WORKER_BYTES: usize = 8 << 20;
 /// Workers take at most one part in this many of the host's memory.
 const WORKERS_SHARE: usize = 64;
 /// The same for a hit shard's worker, with its stack. It is taken from the cache only while that runs.
-const HIT_WORKER_BYTES: usize = 2 << 20;
+const HIT_WORKER_BYTES: usize = 1 << 20;
 const HIT_WORKERS_SHARE: usize = 32;
 /// A guest's thread sleeps between its requests, so there may be more of them than cores.
 const HIT_WORKERS_PER_CORE: usize = 4;
@@ -61,13 +61,14 @@ const POLLING: Duration = Duration::from_micros(50);
 const BALANCE_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The budgets bound what clients' inputs hold.
-const CLIENTS_LIMITS: Limits = Limits { deliveries: 256, spares: 256, polling: POLLING };
-/// These never poll, since they would take the cores that their guests need.
-const HITS_LIMITS: Limits = Limits { deliveries: 256, spares: 128, polling: Duration::ZERO };
+const CLIENTS_LIMITS: Limits = Limits { deliveries: 256, spares: 256, polling: POLLING, is_spared_jobs: false };
+/// These never poll, since they would take the cores that their guests need. The driver sends its few replies itself,
+/// which costs it no more than to wake them, and saves each write a wake-up.
+const HITS_LIMITS: Limits = Limits { deliveries: 256, spares: 64, polling: Duration::ZERO, is_spared_jobs: true };
 /// A read may complete a message of 1 MiB, and bring 256 KiB more.
-const LINKS_LIMITS: Limits = Limits { deliveries: 4, spares: 320, polling: Duration::ZERO };
+const LINKS_LIMITS: Limits = Limits { deliveries: 4, spares: 320, polling: Duration::ZERO, is_spared_jobs: false };
 /// The same with messages of 512 KiB.
-const BULK_LIMITS: Limits = Limits { deliveries: 6, spares: 192, polling: Duration::ZERO };
+const BULK_LIMITS: Limits = Limits { deliveries: 6, spares: 192, polling: Duration::ZERO, is_spared_jobs: false };
 
 /// Which shards there are, by number: the clients', then the links', then the bulk lane's, then the hit shards.
 #[derive(Clone, Copy)]

@@ -1,7 +1,7 @@
 //! Which connections get threads of their own. A mistake here costs only time (journal/hits-skip-the-driver.md).
 //!
 //! On a thread of its own a hit waits for no other guest, and costs no more wake-ups than on the driver. Any other
-//! request costs two more there. So a connection has a thread while most of its requests are hits.
+//! request costs one more there. So a connection has a thread while most of its requests are hits.
 
 use blockpool_block::Map;
 use blockpool_disk::ConnectionId;

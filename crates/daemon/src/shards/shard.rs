@@ -88,7 +88,7 @@ impl Shard {
 
     pub fn flush(&mut self, desk: &mut Desk) {
         match &mut self.server {
-            Server::Worker(worker) => worker.post(),
+            Server::Worker(worker) => worker.flush(&self.shared, &mut desk.buffers),
             Server::Driver { is_flushed: true } => {}
             Server::Driver { is_flushed } => {
                 *is_flushed = true;

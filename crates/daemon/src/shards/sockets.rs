@@ -91,6 +91,11 @@ impl SharedSockets {
         self.sockets.lock().expect("a panic ends the daemon")
     }
 
+    /// None while another thread is at work on them.
+    pub fn try_lock(&self) -> Option<MutexGuard<'_, Sockets>> {
+        self.sockets.try_lock().ok()
+    }
+
     /// For work on the sockets, whose time counts as this shard's load.
     pub fn work<T>(&self, work: impl FnOnce(&mut Sockets) -> T) -> T {
         let mut sockets = self.lock();

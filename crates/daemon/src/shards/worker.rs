@@ -1,6 +1,6 @@
 //! A thread that serves one shard in the driver's place.
 
-use super::sockets::{Job, SharedSockets};
+use super::sockets::{Job, SharedSockets, Sockets};
 use crate::mailbox::Mailbox;
 use blockpool_cluster::socket::{Buffers, Poller, Readiness};
 use blockpool_host::Input;
@@ -21,6 +21,8 @@ pub struct Limits {
     pub spares: usize,
     /// How long it looks for work before it sleeps.
     pub polling: Duration,
+    /// While it has nothing to do, the driver runs its jobs and doesn't wake it.
+    pub is_spared_jobs: bool,
 }
 
 struct Channel {
@@ -31,6 +33,19 @@ struct Channel {
 }
 
 impl Channel {
+    /// Sends what the sockets have queued, and passes their inputs on.
+    fn deliver(&self, sockets: &mut Sockets) {
+        sockets.flush();
+        // A driver that is behind hears of fewer hits, so they never hold up its other work for long.
+        if sockets.clients.has_many_hits() && self.deliveries.len() == 0 {
+            sockets.clients.report_hits();
+        }
+        let inputs = Vec::from_iter(sockets.inputs());
+        if !inputs.is_empty() {
+            self.deliveries.post(inputs);
+        }
+    }
+
     fn take_jobs(&self) -> impl Iterator<Item = Job> + use<> {
         let jobs = self.jobs.take_all();
         self.untaken_jobs.fetch_sub(jobs.iter().map(Vec::len).sum(), SeqCst);
@@ -43,6 +58,7 @@ pub struct Worker {
     channel: Arc<Channel>,
     thread: JoinHandle<()>,
     unposted: Vec<Job>,
+    is_spared_jobs: bool,
 }
 
 impl Worker {
@@ -64,7 +80,8 @@ impl Worker {
         driver.add(&channel.deliveries, token)?;
         let its_channel = channel.clone();
         let run = move || serve(&shard, &its_channel, limits).expect("a worker's loop failed");
-        Ok(Worker { channel, thread: std::thread::Builder::new().name(name.into()).spawn(run)?, unposted: Vec::new() })
+        let thread = std::thread::Builder::new().name(name.into()).spawn(run)?;
+        Ok(Worker { channel, thread, unposted: Vec::new(), is_spared_jobs: limits.is_spared_jobs })
     }
 
     /// Queues the job for [`post`](Worker::post).
@@ -72,7 +89,20 @@ impl Worker {
         self.unposted.push(job);
     }
 
-    pub fn post(&mut self) {
+    /// Runs the queued jobs on this thread if the worker is to be spared them and is not at work, and otherwise posts them.
+    pub fn flush(&mut self, shard: &SharedSockets, buffers: &mut Buffers) {
+        if self.is_spared_jobs
+            && !self.unposted.is_empty()
+            && let Some(mut sockets) = shard.try_lock()
+            && self.untaken_jobs() == 0
+        {
+            self.unposted.drain(..).for_each(|job| sockets.run(job, buffers));
+            self.channel.deliver(&mut sockets);
+        }
+        self.post();
+    }
+
+    fn post(&mut self) {
         if !self.unposted.is_empty() {
             self.channel.untaken_jobs.fetch_add(self.unposted.len(), SeqCst);
             let room = Vec::with_capacity(self.unposted.len());
@@ -132,15 +162,7 @@ fn serve(shard: &SharedSockets, channel: &Channel, limits: Limits) -> io::Result
                     JOBS_TOKEN => channel.take_jobs().for_each(|job| sockets.run(job, &mut buffers)),
                     _ => sockets.handle_ready(token, ready, &mut buffers),
                 }
-                sockets.flush();
-                // A driver that is behind hears of fewer hits, so they never hold up its other work for long.
-                if sockets.clients.has_many_hits() && channel.deliveries.len() == 0 {
-                    sockets.clients.report_hits();
-                }
-                let inputs = Vec::from_iter(sockets.inputs());
-                if !inputs.is_empty() {
-                    channel.deliveries.post(inputs);
-                }
+                channel.deliver(sockets);
             });
         }
     }
