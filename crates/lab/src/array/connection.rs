@@ -1,13 +1,14 @@
 //! One client's connection. A request takes effect at the end of its time, also if the client has gone by then, as a
 //! write that was held up on its way to a real array does.
 
+use super::MountFault;
 use super::budget::Work;
 use super::control::{self, Instruction};
 use super::folders;
 use super::layer::Base;
+use super::state::Array;
 use super::volume::Volume;
 use super::volumes::Shared;
-use super::{Array, MountFault};
 use crate::content::pieces;
 use blockpool_array::Error;
 use blockpool_array::command::{self, Answer, FENCED, Reply};

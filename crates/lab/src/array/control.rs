@@ -3,8 +3,9 @@
 use super::faults::Target;
 use super::layer::Base;
 use super::mount::Mounts;
+use super::state::Array;
 use super::volumes::failed;
-use super::{Array, Counters, Loss, Lost, MountFault, Scope};
+use super::{Counters, Loss, Lost, MountFault, Scope};
 use crate::content::{BLOCK_BYTES, IMAGE_BYTES, Image, Pattern};
 use anyhow::Context;
 use blockpool_array::{Error, command};

@@ -1,8 +1,9 @@
 //! A connection that carries operations on disks' folders. Each takes effect at the end of its time, also if the
 //! client has gone by then.
 
+use super::MountFault;
 use super::budget::Work;
-use super::{Array, MountFault};
+use super::state::Array;
 use blockpool_array::MOST_FOLDER_BYTES;
 use blockpool_array::command::{FolderAnswer, FolderCall, folder_frames};
 use blockpool_block::{FolderError, FolderOp, FolderReply, FolderResult, Payload, Room};

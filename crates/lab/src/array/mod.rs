@@ -12,10 +12,14 @@ mod faults;
 mod folder_files;
 mod folders;
 mod layer;
+mod metrics;
 mod mount;
 mod notices;
+mod options;
 mod patterns;
 mod sessions;
+mod shelf;
+mod state;
 mod volume;
 mod volumes;
 
@@ -23,19 +27,20 @@ pub use control::{Control, Written};
 pub use counters::{Count, Counters};
 pub use faults::{MountFault, Scope};
 pub use mount::{Loss, Lost, unmount};
+pub use options::Options;
 
 use anyhow::{Context, ensure};
 use budget::Budget;
 use bytesize::ByteSize;
 use counters::Meter;
-use faults::{Aspect, Faults};
+use faults::Faults;
 use folder_files::FolderFiles;
 use mount::Mounts;
 use notices::Notices;
 use patterns::Patterns;
 use sessions::Sessions;
+use state::Array;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -44,68 +49,6 @@ use volumes::Volumes;
 /// Thousands of desktops may connect in the same moment.
 const BACKLOG: u32 = 4096;
 const MAX_THREADS: usize = 6;
-
-#[derive(Clone, Debug, clap::Parser)]
-pub struct Options {
-    /// Where to serve NBD
-    #[arg(long, default_value = "127.0.0.1:10809")]
-    pub listen: SocketAddr,
-    /// Where to serve Prometheus metrics
-    #[arg(long)]
-    pub metrics: Option<SocketAddr>,
-    /// The folder that holds the volumes
-    #[arg(long)]
-    pub dir: PathBuf,
-    /// Ops a second, shared by all clients. Each started 64 KiB of a read or write is one, as is any other request
-    #[arg(long, default_value_t = 20_000.0)]
-    pub iops: f64,
-    /// The least time that a request takes
-    #[arg(long, default_value = "5ms", value_parser = humantime::parse_duration)]
-    pub latency: Duration,
-    /// Bytes a second, read and written together
-    #[arg(long)]
-    pub bandwidth: Option<ByteSize>,
-    /// How many ops of the budget each op of a write uses
-    #[arg(long, default_value_t = 1.0)]
-    pub write_cost: f64,
-    /// Lose most unflushed writes when the process ends; with --export, keep track of them for `mount-power-cut`
-    #[arg(long)]
-    pub volatile_cache: bool,
-    /// Store a block of the lab's generated content as its pattern, after checking all its bytes
-    #[arg(long)]
-    pub store_patterns: bool,
-    /// Also be a file server for this folder, on the same budget
-    #[arg(long, value_name = "DIR")]
-    pub export: Option<PathBuf>,
-    /// Mount the exported folder here, as one more client (needs root)
-    #[arg(long = "mount", value_name = "DIR", requires = "export")]
-    pub mount_points: Vec<PathBuf>,
-}
-
-/// What all connections share.
-struct Array {
-    volumes: Volumes,
-    folders: FolderFiles,
-    notices: Notices,
-    sessions: Sessions,
-    budget: Arc<Budget>,
-    meter: Arc<Meter>,
-    /// Of requests over NBD. The mounts have their own.
-    faults: Faults,
-    mounts: Option<Mounts>,
-}
-
-impl Array {
-    fn has_fault(&self, fault: MountFault, path: &PathBuf, aspect: Aspect) -> bool {
-        self.faults.has(fault, "", path, aspect)
-    }
-
-    async fn wait_while_hung(&self, path: &PathBuf, aspect: Aspect) {
-        while self.has_fault(MountFault::Hang, path, aspect) {
-            self.faults.change(faults::LOOK_EVERY).await;
-        }
-    }
-}
 
 impl Options {
     /// Serves until the process is ended.
@@ -137,7 +80,7 @@ impl Options {
             mounts.heal(None).context("can't mount, which needs root and /dev/fuse")?;
         }
         let address = serve(self.listen, array.clone(), connection::serve)?;
-        self.metrics.map(|address| serve(address, array, counters::serve)).transpose()?;
+        self.metrics.map(|address| serve(address, array, metrics::serve)).transpose()?;
         Ok(address)
     }
 }

@@ -1,7 +1,7 @@
 //! One volume: its top layer, and the writes that would be lost if the process ended now.
 
 use super::layer::{Base, Header, Layer};
-use super::volumes::Shelf;
+use super::shelf::Shelf;
 use crate::content::{BLOCK_BYTES, Image, pieces};
 use blockpool_block::mix;
 use roaring::RoaringTreemap;

@@ -3,6 +3,7 @@
 
 use super::Options;
 use super::layer::{Base, Header, Layer};
+use super::shelf::Shelf;
 use super::volume::Volume;
 use blockpool_array::manifests::ManifestName;
 use blockpool_array::{Error, check_name, command};
@@ -11,21 +12,11 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use tokio::sync::SetOnce;
 
 const MAX_VOLUME_BYTES: u64 = 1 << 43;
 const MARKER: &str = ".marker";
-
-/// Where and how layers are stored.
-pub struct Shelf {
-    pub dir: PathBuf,
-    pub volatile_cache: bool,
-    pub store_patterns: bool,
-    next_layer: AtomicU64,
-    _lock: File,
-}
 
 /// A volume as its connections see it.
 pub struct Shared {
@@ -47,29 +38,6 @@ struct Catalog {
     manifests: BTreeMap<ManifestName, Vec<u8>>,
     /// The identities whose first manifest may be added.
     prepared: HashSet<VolumeId>,
-}
-
-impl Shelf {
-    /// Makes a layer, and points the name at it in one step.
-    pub fn add_layer(&self, name: &str, header: Header, parent: Option<Arc<Layer>>) -> io::Result<Arc<Layer>> {
-        let id = self.next_layer.fetch_add(1, Ordering::Relaxed);
-        let layer = Layer::create(&self.dir, id, header, parent)?;
-        let link = self.dir.join(format!(".{id}.link"));
-        std::os::unix::fs::symlink(Layer::file_name(id), &link)?;
-        fs::rename(link, self.dir.join(name))?;
-        Ok(Arc::new(layer))
-    }
-
-    fn load_layer(&self, id: u64, loaded: &mut HashMap<u64, Arc<Layer>>) -> io::Result<Arc<Layer>> {
-        if let Some(layer) = loaded.get(&id) {
-            return Ok(layer.clone());
-        }
-        let mut layer = Layer::load(&self.dir, id)?;
-        if let Base::Layer(parent) = layer.header.base {
-            layer.parent = Some(self.load_layer(parent, loaded)?);
-        }
-        Ok(loaded.entry(id).or_insert(Arc::new(layer)).clone())
-    }
 }
 
 impl Shared {

@@ -4,11 +4,11 @@
 use super::file::OpenFile;
 use super::inodes::{Inode, Inodes};
 use super::names::Name;
+use super::server::Server;
 use super::supervisor::{self, Change};
 use super::unflushed::{Edit, Unflushed};
-use super::{MountFault, Server};
 use crate::array::budget::Work;
-use crate::array::faults::{Aspect, LOOK_EVERY, Subject};
+use crate::array::faults::{Aspect, LOOK_EVERY, MountFault, Subject};
 use crate::content::Image;
 use blockpool_array::DISKS_FOLDER;
 use blockpool_nbd::Command;

@@ -1,21 +1,25 @@
 //! The files that one mount's kernel knows of. Each goes by the number that it has in the exported folder.
 
-use super::name_cache::NameCache;
 use crate::array::faults::Subject;
 use fuser::{Errno, FileAttr, INodeNo};
 use rustix::fs::OFlags;
 use std::collections::HashMap;
+use std::ffi::{OsStr, OsString};
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::{Duration, Instant, SystemTime};
 
 /// A `stat` this soon after an open is answered by what the open returned.
 const JUST_OPENED: Duration = Duration::from_millis(50);
+/// For how long a client goes without asking whether a folder has changed, at least (`acdirmin`).
+const KEPT: Duration = Duration::from_secs(30);
+/// Two changes this close together may leave the same time on the folder.
+const CLOCK_TICK: Duration = Duration::from_millis(20);
 
 pub(super) struct Inode {
     pub number: u64,
@@ -136,5 +140,37 @@ impl Inodes {
     pub fn attributes(&self, inode: &Inode) -> Result<FileAttr, Errno> {
         let attributes = FileAttr::try_from(&inode.file.metadata()?)?;
         Ok(if inode.number == self.root.number { FileAttr { ino: INodeNo::ROOT, ..attributes } } else { attributes })
+    }
+}
+
+/// The names in one folder that a client of NFS would remember, rightly or not.
+///
+/// It keeps them until it learns that the folder has changed. FUSE has no such rule, so the kernel is told to keep no
+/// name, and this answers in its place.
+#[derive(Default)]
+pub(super) struct NameCache {
+    names: HashMap<OsString, (Weak<Inode>, Instant)>,
+    folder_changed: Option<SystemTime>,
+}
+
+impl NameCache {
+    pub fn get(&self, name: &OsStr) -> Option<Arc<Inode>> {
+        self.names.get(name).filter(|(_, learned)| learned.elapsed() < KEPT).and_then(|(inode, _)| inode.upgrade())
+    }
+
+    pub fn insert(&mut self, name: &OsStr, inode: &Arc<Inode>) {
+        self.names.insert(name.to_owned(), (Arc::downgrade(inode), Instant::now()));
+    }
+
+    pub fn remove(&mut self, name: &OsStr) {
+        self.names.remove(name);
+    }
+
+    /// The server has said when the folder last changed.
+    pub fn revalidate(&mut self, changed: SystemTime) {
+        if self.folder_changed != Some(changed) {
+            self.names.clear();
+        }
+        self.folder_changed = changed.elapsed().is_ok_and(|age| age > CLOCK_TICK).then_some(changed);
     }
 }

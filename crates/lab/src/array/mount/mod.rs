@@ -9,9 +9,10 @@
 mod client;
 mod file;
 mod inodes;
-mod name_cache;
+mod metadata;
 mod names;
 mod protocol;
+mod server;
 mod supervisor;
 mod unflushed;
 
@@ -20,44 +21,24 @@ pub use unflushed::{Loss, Lost};
 use super::Options;
 use super::budget::Budget;
 use super::counters::Meter;
-use super::faults::{Faults, MountFault, Scope, Target};
+use super::faults::{MountFault, Scope, Target};
 use super::patterns::Patterns;
 use super::volumes::Shared;
 use client::Client;
 use rustix::mount::{MountFlags, UnmountFlags};
-use std::collections::HashMap;
+use server::Server;
 use std::ffi::CString;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, RwLock, Weak};
-use unflushed::Unflushed;
+use std::sync::{Arc, Mutex, Weak};
 
 /// The exported folder and its mounts.
 pub(super) struct Mounts {
     server: Arc<Server>,
     points: Mutex<Vec<MountPoint>>,
-}
-
-/// What all mounts share.
-struct Server {
-    folder: PathBuf,
-    budget: Arc<Budget>,
-    meter: Arc<Meter>,
-    faults: Faults,
-    /// For the files in disks' folders.
-    patterns: Option<Patterns>,
-    /// By inode number. The file is kept open, so that its number is never given to another.
-    generated: RwLock<HashMap<u64, (File, Arc<Shared>)>>,
-    /// Absent unless the array has a volatile cache.
-    unflushed: Option<Mutex<Unflushed>>,
-    /// Held for reading while a request takes effect, so that none straddles a power cut.
-    power: RwLock<()>,
-    /// The socket to ask about each change, by the name of the mount.
-    supervisors: RwLock<HashMap<String, PathBuf>>,
-    runtime: tokio::runtime::Handle,
 }
 
 struct MountPoint {
