@@ -1,5 +1,6 @@
 //! Bringing a lab up, and taking it down.
 
+use super::guardian::Guardian;
 use super::layout::Layout;
 use super::ports::Ports;
 use super::process::Process;
@@ -7,13 +8,10 @@ use super::{Lab, LabSpec, Metrics, Node, boots, cores, scrape};
 use crate::json_file;
 use anyhow::{Context, Result, bail, ensure};
 use std::fs::{self, DirBuilder};
-use std::io::Write;
 use std::net::TcpStream;
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant, SystemTime};
 
 /// Long enough for a hundred hosts on two busy cores.
@@ -181,25 +179,6 @@ impl Drop for Lab {
             }
             guardian.dismiss();
         }
-    }
-}
-
-/// Takes the lab down if the program that owns it is interrupted or killed, which closes the guardian's input.
-pub(super) struct Guardian(Child);
-
-impl Guardian {
-    fn start(layout: &Layout) -> Result<Guardian> {
-        let mut command = Command::new("sh");
-        command.args(["-c", r#"read -r dismissed || exec "$0" down "$1""#]);
-        command.arg(layout.programs.join("blockpool-lab")).arg(&layout.dir).process_group(0);
-        Ok(Guardian(command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?))
-    }
-
-    fn dismiss(mut self) {
-        if let Some(mut input) = self.0.stdin.take() {
-            let _ = input.write_all(b"\n");
-        }
-        let _ = self.0.wait();
     }
 }
 
