@@ -96,3 +96,8 @@ impl Record {
         Ok(Record { entries, desktops: SoFar::load_all(work)? })
     }
 }
+
+/// Further digits would only fill the log.
+pub(super) fn thousandths(value: f64) -> f64 {
+    (value * 1e3).round() / 1e3
+}

@@ -1,6 +1,7 @@
 //! `blockpool-lab single-requests`: single requests, timed by fio. Times don't carry over between machines, so each is
 //! given as a ratio to `nbdkit memory`, measured just before it.
 
+mod figure;
 pub(crate) mod fio;
 mod rivals;
 mod round;
@@ -8,6 +9,7 @@ mod round;
 pub use fio::cpu_time;
 
 use anyhow::Result;
+use figure::Figure;
 use round::Round;
 use std::time::{Duration, SystemTime};
 
@@ -29,21 +31,6 @@ enum Part {
     Reads,
     Writes,
     TwoPeers,
-}
-
-struct Figure {
-    name: String,
-    ours: f64,
-    rival: f64,
-    target: Target,
-}
-
-/// For the ratio of ours to the rival's.
-#[derive(Clone, Copy)]
-enum Target {
-    AtMost(f64),
-    AtLeast(f64),
-    None,
 }
 
 impl SingleRequests {
@@ -75,17 +62,6 @@ impl SingleRequests {
             }
         }
         Ok(round.figures)
-    }
-}
-
-impl Target {
-    fn judge(self, ratio: f64) -> String {
-        let verdict = |met| if met { "met" } else { "missed" };
-        match self {
-            Target::AtMost(limit) => format!("≤ {limit}: {}", verdict(ratio <= limit)),
-            Target::AtLeast(limit) => format!("≥ {limit}: {}", verdict(ratio >= limit)),
-            Target::None => String::new(),
-        }
     }
 }
 

@@ -1,8 +1,8 @@
 //! One round: new content, a new cluster, and each job on nbdkit and on blockpool in turn.
 
+use super::figure::{Figure, Target};
 use super::fio::{Job, Timing, Until, cpu_time};
 use super::rivals::{Nbdkit, round_trip_micros};
-use super::{Figure, Target};
 use crate::cluster::{Lab, LabSpec, Node};
 use anyhow::{Result, ensure};
 use blockpool_block::Random;

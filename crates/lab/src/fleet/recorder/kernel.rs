@@ -6,8 +6,7 @@ use anyhow::Result;
 use procfs::process::{Process, Stat, StatFlags};
 use procfs::{CpuInfo, CpuPressure, Current, CurrentSI, IoPressure, KernelStats, MemoryPressure};
 
-use super::thousandths;
-use crate::fleet::record::{DAEMONS, GENERATORS, KERNEL, Values};
+use crate::fleet::record::{DAEMONS, GENERATORS, KERNEL, Values, thousandths};
 
 #[derive(Default)]
 pub struct Kernel {

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 
-use super::record::{Entry, Hardware, Log, Sample, Values};
+use super::record::{Entry, Hardware, Log, Sample, Values, thousandths};
 use crate::cluster::{Lab, Node};
 use echo::Echoes;
 use kernel::Kernel;
@@ -81,9 +81,4 @@ fn metrics(lab: &Lab, node: Node) -> Values {
         Some((format!("{node}/{}", name.replace('"', "")), thousandths(value)))
     };
     page.0.lines().filter(is_wanted).filter_map(series).collect()
-}
-
-/// Further digits would only fill the log.
-fn thousandths(value: f64) -> f64 {
-    (value * 1e3).round() / 1e3
 }
