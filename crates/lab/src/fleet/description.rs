@@ -12,7 +12,7 @@ use crate::cluster::{LabSpec, Placement};
 use crate::desktops::Assignment;
 use crate::json_file;
 use crate::scenario::storm::{self, Drained};
-use crate::scenario::{Findings, Observation, Rival, Scenario, Setup, burst, name, start, steady};
+use crate::scenario::{Findings, Observation, Rival, Scenario, Setup, boots, burst, name, steady};
 
 const FILE: &str = "fleet.json";
 const AUTHORITY: &str = "authority";
@@ -80,7 +80,7 @@ impl Description {
         match scenario {
             Scenario::Burst | Scenario::BurstWide => Ok(burst::desktops(scale, *seed, scale.spread(), 0)),
             Scenario::Workday | Scenario::Stream => steady::desktops(&self.setup),
-            storm if storm.is_plain_storm() => Ok(start::measured_storm(&self.setup)),
+            storm if storm.is_plain_storm() => Ok(boots::measured_storm(&self.setup)),
             other => bail!("{} runs only on one machine; use `blockpool-lab run`", name(other)),
         }
     }
@@ -88,7 +88,7 @@ impl Description {
     /// If they are fewer, they power on at the same rate and so in less time.
     pub fn earlier_desktops(&self) -> Result<Vec<Assignment>> {
         let mut desktops =
-            start::earlier_storm(&self.setup).context("this start has no earlier storm; leave out --earlier")?;
+            boots::earlier_storm(&self.setup).context("this start has no earlier storm; leave out --earlier")?;
         let share = desktops.len() as f64 / f64::from(self.setup.scale.desktops);
         desktops.iter_mut().for_each(|desktop| desktop.power_on = desktop.power_on.mul_f64(share));
         Ok(desktops)

@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use serde_json::{Value, json};
 
+use super::boots::fleet;
 use super::figures;
 use super::report::Findings;
-use super::rig::{Rig, Then};
-use super::storm::fleet;
+use super::rig::Rig;
+use super::setup::Then;
 use super::watch::{Measure, Readings};
 use super::{Observation, Scale};
 use crate::cluster::Node;

@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::Context;
 
 use super::isolation::{self, Trouble};
-use super::rig::Then;
+use super::setup::Then;
 use super::{Conditions, Coverage, Overrides, Rival, Scenario, Setup};
 use crate::cluster::Backend;
 

@@ -8,7 +8,8 @@ use serde_json::json;
 
 use super::figures::{self, MIB};
 use super::report::Findings;
-use super::rig::{Rig, Then};
+use super::rig::Rig;
+use super::setup::Then;
 use super::storm::{self, Drained};
 use super::watch::Measure;
 use super::{Rival, Scale, start};

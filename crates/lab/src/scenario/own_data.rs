@@ -8,7 +8,8 @@ use blockpool_admin::Layout;
 use blockpool_workload::plan;
 
 use super::progress::spinner;
-use super::rig::{Rig, Then};
+use super::rig::Rig;
+use super::setup::Then;
 use super::watch::Measure;
 use super::{Findings, Rival, Scenario, figures};
 

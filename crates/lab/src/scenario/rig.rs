@@ -1,139 +1,21 @@
 //! A cluster on this machine with a scenario's disks on it, and the means to play plans on them.
 
-use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
 
 use super::generators::{Generators, ledgers};
-use super::indexes::is_early_lab;
 use super::progress::{progress_bar, spinner};
 use super::report::Findings;
-use super::start::ArrayReads;
+use super::setup::Then;
 use super::volumes::Volumes;
-use super::watch::{Measure, Readings, Watch};
-use super::{Conditions, Coverage, Report, Rival, Scale, Scenario, Start, name};
-use crate::cluster::{Backend, Lab, LabSpec};
+use super::watch::Watch;
+use super::{ArrayReads, Observation, Report, Rival, Scale, Setup, name};
+use crate::cluster::Lab;
 use crate::desktops::{Assignment, Ledger, Outcome, Plan};
 
 /// Time for the watch to take its first readings, and for the generators to learn the start.
 pub const LEAD: Duration = Duration::from_millis(300);
-
-/// All that decides a run.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Setup {
-    pub scenario: Scenario,
-    pub against: Rival,
-    pub backend: Backend,
-    pub scale: Scale,
-    pub conditions: Conditions,
-    #[serde(default)]
-    pub index: Coverage,
-    pub seed: u64,
-    pub dir: Option<PathBuf>,
-    pub programs: Option<PathBuf>,
-    pub settings: Vec<String>,
-    pub generators: usize,
-    /// What follows the measured load of a storm, a burst, a workday or a stream.
-    pub after_load: Then,
-}
-
-impl Setup {
-    pub fn new(scenario: Scenario, against: Rival, scale: Scale) -> Setup {
-        let generators = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
-        let seed = rand::random::<u32>().into();
-        Setup {
-            after_load: Then::Drain,
-            scenario,
-            against,
-            backend: Backend::StandIn,
-            scale,
-            conditions: Conditions::default(),
-            index: Coverage::default(),
-            seed,
-            dir: None,
-            programs: None,
-            settings: Vec::new(),
-            generators,
-        }
-    }
-
-    /// Refuses options that the scenario has no use for.
-    pub fn check(&self) -> Result<()> {
-        let Conditions { start, vary, earlier_desktops, prewarm, notice, .. } = self.conditions;
-        ensure!(
-            earlier_desktops.is_none() || start.has_earlier_storm() && start != Start::Rehearsed,
-            "this start has no earlier storm to shorten"
-        );
-        ensure!(self.scenario.is_storm() || !prewarm && notice.is_none(), "--prewarm and --notice are only for storms");
-        ensure!(self.scenario.is_storm() || start == Start::Cold && !vary, "--start and --vary are only for storms");
-        ensure!(self.against != Rival::Array || start == Start::Cold, "the bare array always starts cold");
-        ensure!(start.has_earlier_storm() || self.conditions.day_writes.is_none(), "this start has no day before it");
-        let has_own_guests = self.scenario == Scenario::WarmBoots && self.against != Rival::Array;
-        ensure!(has_own_guests || self.conditions.through.is_none(), "--through is only for `warm-boots` with hosts");
-        ensure!(
-            !self.conditions.alike && !prewarm && start != Start::SecondMorning
-                || !self.programs.as_deref().is_some_and(is_early_lab),
-            "the lab in --programs is too old for these conditions; `scripts/build-baseline` builds 0.3.0 with one that isn't"
-        );
-        Ok(())
-    }
-
-    pub fn lab_spec(&self) -> LabSpec {
-        let scale = &self.scale;
-        let array = scale.array_spec("--store-patterns");
-        LabSpec {
-            hosts: if self.against == Rival::Array { 0 } else { scale.hosts },
-            memory_bytes: scale.memory_bytes,
-            replicas: scale.replicas,
-            array,
-            backend: self.backend,
-            sharing: self.against != Rival::PerHost,
-            is_bare_metal: true,
-            prewarm: self.conditions.hosts_prewarm(),
-            namespaces: matches!(self.scenario, Scenario::StormCut | Scenario::Isolation)
-                || self.conditions.links.are_shaped(),
-            links: self.conditions.links,
-            host_cores: self.conditions.host_cores,
-            settings: self.settings.clone(),
-            programs: self.programs.clone(),
-            ..LabSpec::default()
-        }
-    }
-}
-
-/// What was seen while one plan played, and during the drain after it.
-#[derive(Clone, Debug)]
-pub struct Observation {
-    pub outcome: Outcome,
-    pub hosts: Vec<Readings>,
-    pub array: Readings,
-    /// From when the last desktop was ready until the array had everything.
-    pub drain: Option<Duration>,
-    /// What was read from the array between an earlier storm and this plan's start.
-    pub read_early: ArrayReads,
-}
-
-impl Observation {
-    /// From when the last desktop was ready until all was logged, rounded up to the next reading. For a build that
-    /// doesn't report that, it is the drain.
-    pub fn logged(&self) -> Option<Duration> {
-        let (drain, last_ready) = (self.drain?, self.outcome.last_ready());
-        let unlogged = Readings::sum(&self.hosts).series(Measure::UnloggedBytes);
-        let is_reported = unlogged.iter().any(|bytes| *bytes > 0.0);
-        let mut seconds = last_ready.as_secs() as usize + 1..unlogged.len();
-        let all_logged = seconds.find(|second| is_reported && unlogged[*second] == 0.0);
-        Some(all_logged.map_or(drain, |second| drain.min(Duration::from_secs(second as u64) - last_ready)))
-    }
-}
-
-/// Whether a plan is followed by a drain, and by the check of the array's bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Then {
-    Drain,
-    CarryOn,
-}
 
 pub struct Rig<'a> {
     pub setup: &'a Setup,

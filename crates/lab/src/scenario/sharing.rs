@@ -7,10 +7,11 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 
 use super::Observation;
+use super::boots::fleet;
 use super::figures::{self, MIB};
 use super::report::Findings;
-use super::rig::{Rig, Then};
-use super::storm::fleet;
+use super::rig::Rig;
+use super::setup::Then;
 use super::watch::{Measure, Readings};
 use crate::cluster::Node;
 use crate::content::{BLOCK_BYTES, IMAGES, Image, REGION_BYTES};

@@ -8,7 +8,7 @@ use serde_json::json;
 use super::figures::{self, MIB};
 use super::rig::Rig;
 use super::watch::Measure;
-use super::{Findings, Observation, Scale, Scenario, Setup, storm};
+use super::{Findings, Observation, Scale, Scenario, Setup, boots};
 use crate::content::IMAGE_BYTES;
 use crate::desktops::{Assignment, Load};
 
@@ -22,7 +22,7 @@ pub fn desktops(Setup { scenario, scale, seed, .. }: &Setup) -> Result<Vec<Assig
         Load::Workday { trace: scale.trace, sample: scale.sample, length: scale.spread() }
     };
     let assign = |desktop| Assignment { power_on: Duration::ZERO, load, ..desktop };
-    Ok(storm::fleet(scale, *seed).into_iter().map(assign).collect())
+    Ok(boots::fleet(scale, *seed).into_iter().map(assign).collect())
 }
 
 pub(super) fn run(rig: &Rig) -> Result<Findings> {

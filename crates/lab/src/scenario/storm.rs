@@ -4,21 +4,18 @@ use std::time::Duration;
 
 use anyhow::Result;
 use blockpool_block::{Random, mix};
-use blockpool_workload::plan;
 use serde_json::{Value, json};
 
+use super::boots::{self, fleet};
 use super::figures::{self, MIB};
 use super::report::Findings;
-use super::rig::{Rig, Then};
+use super::rig::Rig;
+use super::setup::Then;
 use super::watch::Measure;
 use super::{Observation, Scale, Scenario, Setup, Start, qemu, start};
 use crate::content::{BLOCK_BYTES, IMAGES};
 use crate::desktops::trace::{OP_BYTES, touched};
 use crate::desktops::{Assignment, Group, Kind, Load};
-
-pub fn fleet(scale: &Scale, seed: u64) -> Vec<Assignment> {
-    plan::fleet(scale.hosts, scale.desktops, scale.spread(), scale.boot(), seed)
-}
 
 pub(super) fn storm(rig: &Rig) -> Result<Findings> {
     let (seen, ()) = start::play_storm(rig, Vec::new(), |_| Ok(()))?;
@@ -52,7 +49,7 @@ fn drain_limit(Setup { scenario, scale, .. }: &Setup) -> Option<Duration> {
 
 /// What was read from the array, against the distinct blocks that the boot reads of all images.
 fn boot_set(seen: &Observation, setup: &Setup) -> Value {
-    let requests = start::measured_trace(setup).sample(setup.scale.sample);
+    let requests = boots::measured_trace(setup).sample(setup.scale.sample);
     let distinct = |unit_bytes| (touched(&requests, Kind::Read, unit_bytes).len() * IMAGES as usize) as f64;
     let (bytes, windows) = (distinct(BLOCK_BYTES as u64) * BLOCK_BYTES as f64, distinct(OP_BYTES));
     let image_bytes = seen.array.last(Measure::ImageBlocksRead) * BLOCK_BYTES as f64;

@@ -12,8 +12,9 @@ use blockpool_block::{BlockRange, DiskId};
 use blockpool_config::Config;
 use tokio::runtime::Runtime;
 
-use super::indexes::{adopt_by, indexing, is_early_lab};
-use super::{Setup, start};
+use super::indexes::indexing;
+use super::other_build::{adopt_by, is_early_lab};
+use super::{Setup, boots};
 use crate::array::{Control, Written};
 use crate::cluster::{Backend, DiskStatus, Lab};
 use crate::content::{BLOCK_BYTES, IMAGES, Image, REGION_BYTES};
@@ -69,7 +70,7 @@ impl Volumes {
     }
 
     pub fn create_new_versions(&self, setup: &Setup) -> Result<()> {
-        let (seed, regions) = (setup.seed, &start::boot_regions(setup));
+        let (seed, regions) = (setup.seed, &boots::boot_regions(setup));
         let versions = (IMAGES..2 * IMAGES).map(|index| Image::new(seed, index));
         let must_write = matches!(&self.admin, Admin::Commands(lab) if lab.has_early_programs());
         let create = |image: Image| {

@@ -7,7 +7,8 @@ use serde_json::json;
 
 use super::figures::{self, MIB};
 use super::progress::spinner;
-use super::rig::{Rig, Then};
+use super::rig::Rig;
+use super::setup::Then;
 use super::watch::Measure;
 use super::{Findings, Observation, Scale};
 use crate::content::BLOCK_BYTES;

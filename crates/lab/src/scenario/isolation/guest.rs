@@ -9,7 +9,7 @@ use blockpool_nbd::{Client, ClientError};
 use futures::future::{try_join, try_join_all};
 use tokio::time::sleep_until;
 
-use super::Schedule;
+use super::schedule::Schedule;
 use crate::array::Written;
 use crate::cluster::{Arrival, Lab, Manager, export_name};
 use crate::content::{self, BLOCK_BYTES, IMAGE_BYTES, Image, Pattern};

@@ -1,6 +1,7 @@
 //! What one disk's or one host's trouble costs the other disks. Each trouble gets a new cluster, on the slow mount.
 
 mod guest;
+mod schedule;
 mod trouble;
 
 pub use trouble::Trouble;
@@ -19,19 +20,13 @@ use crate::cluster::Backend;
 use crate::content::Image;
 use crate::desktops::{Assignment, Group};
 use guest::{Guest, Habit, Kind, Log, Wait};
+use schedule::{Schedule, sleep_until};
 
 /// Guests connect, and their disks find owners and peers.
 const WARM_UP: Duration = Duration::from_secs(3);
 /// The p99 is judged from this long after the trouble begins.
 const GRACE: Duration = Duration::from_secs(5);
 const KINDS: [(&str, Kind); 3] = [("write", Kind::Write), ("read", Kind::Read), ("cold_read", Kind::ColdRead)];
-
-#[derive(Clone, Copy)]
-struct Schedule {
-    normal_from: Instant,
-    trouble_from: Instant,
-    end: Instant,
-}
 
 /// Plays these troubles, or else all.
 pub fn run(setup: &Setup, troubles: &[Trouble]) -> Result<Report> {
@@ -118,10 +113,6 @@ fn judge(disks: &[&[Wait]], schedule: Schedule) -> Value {
         figures[name] = json!({ "normal_p99_ms": normal, "p99_ms": troubled, "times_normal": troubled / normal });
     }
     figures
-}
-
-fn sleep_until(moment: Instant) {
-    std::thread::sleep(moment.saturating_duration_since(Instant::now()));
 }
 
 #[cfg(test)]

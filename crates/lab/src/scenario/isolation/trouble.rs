@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use super::guest::Habit;
-use super::sleep_until;
+use super::schedule::sleep_until;
 use crate::array::{MountFault, Scope};
 use crate::cluster::{Lab, Node};
 use crate::desktops::disk_name;

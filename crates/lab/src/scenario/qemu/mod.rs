@@ -14,7 +14,8 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
 use super::progress::spinner;
-use super::rig::{Rig, Then};
+use super::rig::Rig;
+use super::setup::Then;
 use super::{Findings, Rival, figures};
 use crate::cluster::{Arrival, Manager, export_name};
 use crate::content::Image;

@@ -12,7 +12,8 @@ use crate::cluster::Node;
 use crate::desktops::{FREE_BYTES, FREE_START, Latencies};
 use crate::scenario::Findings;
 use crate::scenario::figures::{MIB, latency_us};
-use crate::scenario::rig::{Rig, Then};
+use crate::scenario::rig::Rig;
+use crate::scenario::setup::Then;
 
 /// Writes in flight. Each lane has pages of its own.
 const LANES: u64 = 16;

@@ -10,8 +10,8 @@ use futures::future::try_join_all;
 use crate::cluster::{Arrival, Manager, export_name};
 use crate::content::{Image, Pattern, pieces};
 use crate::desktops::{Assignment, Ledger, disk_name};
+use crate::scenario::boots::fleet;
 use crate::scenario::rig::Rig;
-use crate::scenario::storm::fleet;
 use blockpool_workload::ledger::Write;
 
 /// Its requests that are under way together must not overlap.
