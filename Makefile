@@ -73,7 +73,7 @@ scoreboard-update:
 lint:
 	@scripts/install-tools lint
 	cargo fmt --all --check
-	scripts/check-imports $(filter-out crates/lab,$(wildcard crates/*))
+	scripts/check-imports crates/*
 	scripts/lint-scripts
 	cargo clippy --target-dir $(TARGET)/lint --workspace --all-targets -- -D warnings
 	RUSTDOCFLAGS='-D warnings' cargo doc --target-dir $(TARGET)/lint --workspace --lib --no-deps --document-private-items
