@@ -43,6 +43,7 @@ The option is needed only while a host is silent. That is one question for each 
 | The same push again | 0.9, 0.6 |
 | `rollback` | 70 |
 | `resize` to 2,000, and back | 13, 12 |
+| `delete` | 32 |
 | `df` | 4.6 |
 
 A forecast comes from the heads that etcd has witnessed, which is one read. It can be wrong about a disk whose head is newer, or that a saved VM only reads. The guard judges each disk again, and a push ends by saying where the set stands.

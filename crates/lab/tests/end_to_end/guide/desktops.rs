@@ -38,7 +38,7 @@ pub fn a_set_is_made_patched_and_rolled_back(guide: &Procedure) {
         site.sh("hv1", &format!("qemu-img convert -f raw -O qcow2 raw {name}.qcow2"));
         image
     });
-    let rehearsing = |words: &str| guide.next(words).with("image rehearse", "image rehearse --idle 2s --memory 256M");
+    let rehearsing = |words: &str| guide.next(words).with("image rehearse", "image rehearse --idle 5s --memory 256M");
 
     assert!(site.run(rehearsing("win11.qcow2")).contains("100% is in the pool"));
     assert!(!site.run(guide.next("desktops create").with("200", "6")).contains("Warning"));

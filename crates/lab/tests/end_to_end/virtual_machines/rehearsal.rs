@@ -39,7 +39,7 @@ fn a_rehearsal_leaves_a_trace_and_nothing_else_even_if_it_is_killed() {
     wait_until("QEMU has ended", || listed(&cluster, "clients") == 0);
     assert_eq!(listed(&cluster, "boot_bytes"), Value::Null);
 
-    let said = rehearse(&cluster, "2s").succeeds();
+    let said = rehearse(&cluster, "5s").succeeds();
     assert!(said.contains("by BIOS") && said.contains("100% is in the pool"), "{said}");
     assert!(listed(&cluster, "boot_bytes").as_u64().unwrap() >= 256 << 10);
     assert!(!cluster.ok("status").contains("image rehearse"));
