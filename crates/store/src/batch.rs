@@ -9,15 +9,17 @@ use crate::blocks;
 use crate::error::{Error, Result, unless_damaged};
 use crate::extent::Extent;
 use crate::file::{File, FileId, Kind};
-use crate::files::{Files, Freshness, OP_BYTES, READ_BYTES, Write, padding, side_by_side};
+use crate::files::{Files, Freshness, OP_BYTES, READ_BYTES, Sample, Write, padding, side_by_side};
 use crate::header::{Body, Header, Preamble};
 use crate::io::Io;
 use crate::named::Named;
 use crate::position::Position;
 use crate::settings::Settings;
+use crate::staging::StagedBlocks;
 use blockpool_block::{BLOCK_BYTES, Payload};
 use bytes::Bytes;
 use echo::APART_BYTES;
+use futures::future::join;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -194,6 +196,8 @@ pub(crate) struct Draft {
     encoded: Bytes,
     data: Vec<Payload>,
     data_bytes: usize,
+    /// The samples of its blocks, if those are in their place already.
+    staged: Option<Vec<Sample>>,
     /// The oldest first. The header's trail decides what they are.
     echoes: Vec<Payload>,
     /// The files that it is the first to name.
@@ -203,7 +207,17 @@ pub(crate) struct Draft {
 impl Draft {
     pub fn new(header: Header, data: Vec<Payload>, new_files: Vec<Named>) -> Draft {
         let data_bytes = data.iter().map(Payload::length).sum();
-        Draft { encoded: header.encode().into(), header, data, data_bytes, echoes: Vec::new(), new_files }
+        Draft { encoded: header.encode().into(), header, data, data_bytes, staged: None, echoes: Vec::new(), new_files }
+    }
+
+    /// Zeros after the header make it end in the last block of the room that was left for it.
+    pub fn for_staged(header: Header, blocks: StagedBlocks) -> Draft {
+        let mut encoded = header.encode();
+        encoded.resize(encoded.len().max((blocks.offset - BLOCK_BYTES + 1).saturating_sub(Preamble::BYTES)), 0);
+        assert!(Preamble::BYTES + encoded.len() <= blocks.offset, "there is room for the longest trail");
+        let (data, echoes, new_files) = Default::default();
+        let (data_bytes, staged) = (blocks.bytes, Some(blocks.samples));
+        Draft { encoded: encoded.into(), header, data, data_bytes, staged, echoes, new_files }
     }
 
     pub fn echoing(self, echoes: &[Echo]) -> Draft {
@@ -245,27 +259,46 @@ impl Draft {
     ) -> Result<Batch> {
         let (position, frame) = (preamble.position, self.frame(preamble));
         let (file, offset) = (FileId::of(position), position.bytes().start);
-        let zeros = [padding(self.data_bytes), padding(self.back_bytes())];
-        let back = self.echoes.drain(..).chain(frame[..2].iter().rev().cloned());
-        let parts = frame.iter().cloned().chain(self.data.drain(..)).chain(zeros).chain(back);
-        let writes = Write::split(offset, parts, settings.write_bytes);
-        let (first, rest) = writes.split_at(1);
-        let (middle, last) = rest.split_at(rest.len().saturating_sub(1));
-
-        if offset == 0 {
-            files.create(file).await?;
-        }
-        for writes in [first, middle, last] {
-            files.write(file, writes).await?;
-        }
-        if !planted!(NewFilesUnconfirmed) {
-            Named::confirm_all(files, &self.new_files).await?;
-        }
-        if !planted!(NoReadBack) {
-            read_back(files, before, position).await?;
-            // An array that has gone back meanwhile may have lost any one of them (D2).
-            files.compare(file, &Write::samples(rest).collect::<Vec<_>>()).await?;
-        }
+        let (back_bytes, split) =
+            (self.back_bytes(), |offset, parts| Write::split(offset, parts, settings.write_bytes));
+        let back =
+            [padding(back_bytes)].into_iter().chain(self.echoes.drain(..)).chain(frame[..2].iter().rev().cloned());
+        // The first write is read back where it meets the batch before. The last write waits for all others, so a batch
+        // that has its last bytes is whole.
+        let samples: Vec<Sample> = match self.staged.take() {
+            None => {
+                let data = self.data.drain(..).chain([padding(self.data_bytes)]);
+                let writes = split(offset, frame.iter().cloned().chain(data).chain(back).collect::<Vec<_>>());
+                let (others, last) = writes.split_at(writes.len() - 1);
+                if offset == 0 {
+                    files.create(file).await?;
+                }
+                files.extend(file, others).await?;
+                files.write(file, last).await?;
+                Write::samples(&writes[1..]).collect()
+            }
+            Some(of_blocks) => {
+                let front = split(offset, frame.to_vec());
+                let back =
+                    split(position.bytes().end - back_bytes.next_multiple_of(BLOCK_BYTES) as u64, back.collect());
+                let (others, last) = back.split_at(back.len() - 1);
+                let (wrote_front, wrote_others) = join(files.write(file, &front), files.write(file, others)).await;
+                wrote_front.and(wrote_others)?;
+                files.write(file, last).await?;
+                let of_blocks = of_blocks.into_iter().filter(|_| !planted!(StagedNotSampled));
+                Write::samples(&front[1..]).chain(of_blocks).chain(Write::samples(&back)).collect()
+            }
+        };
+        let new_files = if planted!(NewFilesUnconfirmed) { &[] } else { &self.new_files[..] };
+        let read_back = async {
+            if planted!(NoReadBack) {
+                return Ok(());
+            }
+            let (seam, samples) = join(read_back(files, before, position), files.compare(file, &samples)).await;
+            seam.and(samples)
+        };
+        let (has_files, has_writes) = join(Named::confirm_all(files, new_files), read_back).await;
+        has_files.and(has_writes)?;
         if !matches!(self.header.body, Body::Batch(_)) && !planted!(CheckpointInOneFile) {
             write_apart(files, position, &Write::split(0, frame, settings.write_bytes)).await?;
         }
@@ -304,17 +337,21 @@ async fn write_apart(files: Files<'_, impl Io>, position: Position, writes: &[Wr
 
 async fn read_back(files: Files<'_, impl Io>, before: Option<Position>, new: Position) -> Result<()> {
     let (file, start) = (FileId::of(new), new.bytes().start);
-    let seam =
-        files.read(file, start.saturating_sub(PREAMBLE_BYTES)..start + PREAMBLE_BYTES, Freshness::Current).await?;
-    if Preamble::at_end(&seam).is_none_or(|preamble| preamble.position != new) {
-        return Err(Error::Damaged(file.name()));
-    }
-    match before {
-        Some(before) if Preamble::at_start(&seam).is_none_or(|preamble| preamble.position != before) => {
-            confirm(files, before, before.epoch == new.epoch).await
+    let confirm_before = async |before: Option<Position>| match before {
+        Some(before) => confirm(files, before, before.epoch == new.epoch).await,
+        None => Ok(()),
+    };
+    let at_seam = async {
+        let bytes = start.saturating_sub(PREAMBLE_BYTES)..start + PREAMBLE_BYTES;
+        let seam = files.read(file, bytes, Freshness::Current).await?;
+        if Preamble::at_end(&seam).is_none_or(|preamble| preamble.position != new) {
+            return Err(Error::Damaged(file.name()));
         }
-        _ => Ok(()),
-    }
+        let found = Preamble::at_start(&seam).map(|preamble| preamble.position);
+        confirm_before(before.filter(|before| start > 0 && found != Some(*before))).await
+    };
+    let (at_seam, in_other_segment) = join(at_seam, confirm_before(before.filter(|_| start == 0))).await;
+    at_seam.and(in_other_segment)
 }
 
 /// Fails unless the array has this position now (D2). An earlier epoch's needs only some copy of its header, since the

@@ -20,10 +20,14 @@ pub async fn record(io: &impl Io, disk: DiskId, counted: Position, replaces: Opt
     let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Logging };
     files.create(File::Record(counted)).await?;
     if let Some(old) = replaces.filter(|old| *old < counted) {
-        // One that stays does no harm, and goes with the unneeded files.
-        _ = files.delete(File::Record(old)).await;
+        delete_record(io, disk, old).await;
     }
     Ok(())
+}
+
+/// For a record that a later one has replaced. One that stays does no harm, and goes with the unneeded files.
+pub async fn delete_record(io: &impl Io, disk: DiskId, old: Position) {
+    _ = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Logging }.delete(File::Record(old)).await;
 }
 
 /// The position that counts, if this op makes its [`record`].

@@ -163,6 +163,14 @@ impl<I: Io> Files<'_, I> {
         so_many_at_once(PARTS_SIDE_BY_SIDE, requests).await.into_iter().try_for_each(|result| result.map(drop))
     }
 
+    /// For writes that follow each other from the file's end on. Many file systems make writes that lengthen a file one
+    /// at a time, so the farthest goes first, and the others into the hole before it.
+    pub async fn extend(self, file: FileId, writes: &[Write]) -> Result<()> {
+        let (others, farthest) = writes.split_at(if writes.len() > 2 { writes.len() - 1 } else { 0 });
+        self.write(file, farthest).await?;
+        self.write(file, others).await
+    }
+
     /// A write also succeeds on a file that was deleted, or that went back while it was written and so has a hole (D2).
     pub async fn compare(self, file: FileId, samples: &[Sample]) -> Result<()> {
         let compare = |sample: &Sample| {

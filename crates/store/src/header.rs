@@ -18,6 +18,8 @@ const VERSION: u32 = 1;
 
 /// No more batches than this follow a checkpoint, which bounds what a takeover replays (D5).
 pub(crate) const MAX_TAIL_BATCHES: usize = 32;
+/// In a trail: three varints of 32 bits, one of 64, one of 16, and the digest.
+const LONGEST_POSITION_BYTES: usize = 3 * 5 + 10 + 3 + 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Header {
@@ -61,6 +63,12 @@ impl Header {
 
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a header always serializes")
+    }
+
+    /// What the preamble and this header take with any trail, in whole blocks. It must have none yet.
+    pub fn longest_frame_bytes(&self) -> usize {
+        (Preamble::BYTES + self.encode().len() + MAX_TAIL_BATCHES * LONGEST_POSITION_BYTES)
+            .next_multiple_of(BLOCK_BYTES)
     }
 
     /// None unless these are the bytes that the preamble names, and they make sense there.

@@ -53,6 +53,7 @@ mod segments;
 mod settings;
 mod snapshot;
 mod spare;
+mod staging;
 pub mod testing;
 mod upkeep;
 mod usage;
@@ -66,7 +67,8 @@ pub use codec::Codec;
 pub use counted::{Records, find_records, has_holder_stopped, has_passed_rescue, is_end_exported, open_counted};
 pub use cut::Cut;
 pub use delete::{
-    begin_epoch, delete_unneeded, delete_unneeded_but_rescues, record, record_epoch, recorded_by, undo_deletes,
+    begin_epoch, delete_record, delete_unneeded, delete_unneeded_but_rescues, record, record_epoch, recorded_by,
+    undo_deletes,
 };
 pub use description::{Change, Description, Home};
 pub use end::{End, all_files, find_end, lacks, latest_epoch, proof_of};
@@ -83,6 +85,7 @@ pub use salvage::Salvage;
 pub use settings::Settings;
 pub use snapshot::Snapshot;
 pub use spare::{NeedlessSpares, Spare, extend_by_spare, store_extension};
+pub use staging::{Reservation, Staged, Stager};
 pub use upkeep::{Chore, Job, Prepared, confirm, needs_checkpoint};
 pub use usage::{Usage, usage};
 pub use view::View;

@@ -9,6 +9,7 @@ use crate::io::Io;
 use crate::output::Numbers;
 use crate::position::{Epoch, Position};
 use crate::settings::Settings;
+use crate::staging::Reservations;
 
 /// A new segment costs a few ops, and one more to delete.
 const WORTH_FREEING_BYTES: u64 = 1 << 20;
@@ -16,8 +17,11 @@ const WORTH_FREEING_BYTES: u64 = 1 << 20;
 pub(crate) struct Log {
     pub numbers: Numbers,
     pub settings: Settings,
+    pub reservations: Reservations,
     epoch: Epoch,
     next: Next,
+    /// No header has been sent to a segment from this number on.
+    unused_from: u32,
     /// How many tries in a row the array has failed.
     failures: u32,
 }
@@ -32,23 +36,24 @@ enum Next {
 
 impl Log {
     pub fn new(epoch: Epoch, settings: Settings) -> Log {
-        Log { numbers: Numbers::for_owner(epoch), settings, epoch, next: Next::NewSegment, failures: 0 }
+        let (numbers, reservations) = (Numbers::for_owner(epoch), Reservations::default());
+        Log { numbers, settings, reservations, epoch, next: Next::NewSegment, unused_from: 0, failures: 0 }
     }
 
-    /// Succeeds once the batch is durable and has been read back (D2).
-    pub async fn write(&mut self, files: Files<'_, impl Io>, draft: Draft) -> Result<Batch> {
+    /// Succeeds once the batch is durable and has been read back (D2). A staged one names its segment.
+    pub async fn write(&mut self, files: Files<'_, impl Io>, draft: Draft, staged: Option<FileId>) -> Result<Batch> {
         let before = draft.before();
         // The batch would fail for this at its end, and leave another copy of itself.
         if let Some(before) = before.filter(|_| self.failures > 0 && !planted!(NoReadBack)) {
             confirm(files, before, before.epoch == self.epoch).await?;
         }
-        let preamble = self.place(&draft)?;
+        let preamble = staged.map_or_else(|| self.place(&draft), |file| draft.place(file, 0))?;
         let position = preamble.position;
         if before.is_some_and(|before| before >= position) {
             return Error::refused("an epoch's number must exceed that of its base");
         }
 
-        self.next = Next::Again(position);
+        (self.next, self.unused_from) = (Next::Again(position), position.segment + 1);
         let result = draft.write(files, &preamble, before, &self.settings).await;
         match result {
             Ok(_) => (self.next, self.failures) = (Next::After(position), 0),
@@ -84,6 +89,11 @@ impl Log {
         }
     }
 
+    /// Whether a batch at the start of this segment would follow all that has been begun.
+    pub fn may_go_on_in(&self, segment: FileId) -> bool {
+        segment.epoch == self.epoch && segment.number >= self.unused_from
+    }
+
     pub fn is_worth_leaving(&self) -> bool {
         matches!(self.next, Next::After(last) if last.bytes().end >= WORTH_FREEING_BYTES)
     }
@@ -101,6 +111,8 @@ impl Log {
             }
             Next::After(_) | Next::NewSegment => {}
         }
-        draft.place(self.numbers.take(Kind::Log)?, 0)
+        let in_gap = self.reservations.gap_from(self.unused_from);
+        let in_gap = in_gap.map(|number| Ok(FileId { epoch: self.epoch, number, kind: Kind::Log }));
+        draft.place(in_gap.unwrap_or_else(|| self.numbers.take(Kind::Log))?, 0)
     }
 }

@@ -6,7 +6,7 @@ use crate::codec::Codec;
 use crate::cut::{Contents, Cut};
 use crate::description::{Change, Description};
 use crate::error::{Error, Result};
-use crate::file::Kind;
+use crate::file::{FileId, Kind};
 use crate::files::Files;
 use crate::header::{Body, Header, MAX_TAIL_BATCHES};
 use crate::io::{Io, Purpose};
@@ -17,6 +17,7 @@ use crate::output::Output;
 use crate::position::{Epoch, Position};
 use crate::settings::Settings;
 use crate::snapshot::Snapshot;
+use crate::staging::{Staged, Stager};
 use crate::upkeep::{Chore, Job, Prepared, Progress, Ticket, is_cleaning_due, merge};
 use crate::view::{State, View};
 use blockpool_block::{DiskId, Folder, Invariant, SECTOR_BYTES, Set, require};
@@ -31,7 +32,8 @@ pub async fn create(io: &impl Io, disk: DiskId, epoch: Epoch, description: Descr
     files.make_draft().await?;
     let header =
         Header { sequence: 0, trail: Vec::new(), body: Body::Checkpoint(Checkpoint::empty(description).into()) };
-    let batch = Log::new(epoch, Settings::default()).write(files, Draft::new(header, Vec::new(), Vec::new())).await?;
+    let batch =
+        Log::new(epoch, Settings::default()).write(files, Draft::new(header, Vec::new(), Vec::new()), None).await?;
     Ok(batch.position)
 }
 
@@ -91,6 +93,7 @@ impl Writer {
             return Ok(());
         }
         let unsettled = self.job.upgrade().map_or(self.log.numbers.next(), |ticket| ticket.first_number);
+        let unsettled = self.log.reservations.lowest().map_or(unsettled, |staged| staged.min(unsettled));
         require(*settled_below <= unsettled, "S11: no file is settled that a job or a later batch may write")
     }
 
@@ -100,6 +103,41 @@ impl Writer {
     }
 
     pub async fn append_with(&mut self, io: &impl Io, cut: &Cut, codec: Codec) -> Result<View> {
+        self.prepare_append(io, cut).await?;
+        let (contents, data) = Contents::pack(io, &cut.to_vec(), codec).await;
+        let draft = Draft::new(self.header_for(cut, contents), data, Vec::new());
+        self.write(io, draft.echoing(&self.view.0.echoes), None).await
+    }
+
+    pub fn stager(&self) -> Stager {
+        let Log { numbers, reservations, settings, .. } = &self.log;
+        Stager {
+            disk: self.view.disk(),
+            numbers: numbers.clone(),
+            reservations: reservations.clone(),
+            settings: *settings,
+        }
+    }
+
+    /// Like `append`, but it writes only the headers. If what was staged is of no use any more, it writes the blocks
+    /// again, uncompressed. After an error, go on with `append`.
+    pub async fn append_staged(&mut self, io: &impl Io, cut: &Cut, staged: Staged) -> Result<View> {
+        let prepared = self.prepare_append(io, cut).await;
+        if prepared.is_err() || !staged.is_of(cut) || !self.log.may_go_on_in(staged.reservation.file) {
+            self.stager().discard(io, staged).await;
+            prepared?;
+            return self.append_with(io, cut, Codec::Raw).await;
+        }
+        let Staged { reservation, contents, blocks, .. } = staged;
+        let draft = Draft::for_staged(self.header_for(cut, contents), blocks);
+        self.write(io, draft.echoing(&self.view.0.echoes), Some(reservation.file)).await
+    }
+
+    fn header_for(&self, cut: &Cut, contents: Contents) -> Header {
+        Header { sequence: cut.sequence, trail: self.view.0.trail.clone(), body: Body::Batch(contents) }
+    }
+
+    async fn prepare_append(&mut self, io: &impl Io, cut: &Cut) -> Result<()> {
         if cut.entries() > Cut::MAX_ENTRIES {
             return Error::refused(format!("a batch takes {} entries, and not {}", Cut::MAX_ENTRIES, cut.entries()));
         }
@@ -112,9 +150,7 @@ impl Writer {
         if self.is_checkpoint_due() {
             self.checkpoint(io).await?;
         }
-        let (contents, data) = Contents::pack(io, &cut.to_vec(), codec).await;
-        let header = Header { sequence: cut.sequence, trail: self.view.0.trail.clone(), body: Body::Batch(contents) };
-        self.write(io, Draft::new(header, data, Vec::new()).echoing(&self.view.0.echoes)).await
+        Ok(())
     }
 
     fn is_checkpoint_due(&self) -> bool {
@@ -288,7 +324,14 @@ impl Writer {
     /// The view that was just written is the first that decides about the job's files.
     fn end_job(&mut self) {
         self.job = Weak::new();
-        Arc::make_mut(&mut self.view.0).settled_below = self.log.numbers.next();
+        Arc::make_mut(&mut self.view.0).settled_below = self.settled_below();
+    }
+
+    /// Jobs and staged batches write files that no position needs yet (S11).
+    fn settled_below(&self) -> u32 {
+        let job = self.job.upgrade().filter(|_| !planted!(DeletesWorkInProgress)).map(|ticket| ticket.first_number);
+        let staged = self.log.reservations.lowest().filter(|_| !planted!(DeletesStaged));
+        job.into_iter().chain(staged).fold(self.log.numbers.next(), u32::min)
     }
 
     /// For the last checkpoint, which is at this position: no file of that epoch that it needs has so high a number.
@@ -354,7 +397,7 @@ impl Writer {
         }
         let new_files = self.new_files(&checkpoint);
         let header = Header { sequence, trail: vec![self.view.position()], body: Body::Checkpoint(checkpoint.into()) };
-        self.write(io, Draft::new(header, Vec::new(), new_files)).await
+        self.write(io, Draft::new(header, Vec::new(), new_files), None).await
     }
 
     /// The layers and bare segments that were made for this checkpoint.
@@ -369,12 +412,10 @@ impl Writer {
         Named::all(&checkpoint.layers, &checkpoint.segments).into_iter().filter(is_new).collect()
     }
 
-    async fn write(&mut self, io: &impl Io, draft: Draft) -> Result<View> {
-        let batch = self.log.write(self.view.files(io, Purpose::Logging), draft).await?;
+    async fn write(&mut self, io: &impl Io, draft: Draft, staged: Option<FileId>) -> Result<View> {
+        let batch = self.log.write(self.view.files(io, Purpose::Logging), draft, staged).await?;
         let state = (*self.view.0).clone().then(batch).expect("a batch follows the view that it was made for");
-        let job = self.job.upgrade().filter(|_| !planted!(DeletesWorkInProgress));
-        let settled_below = job.map_or(self.log.numbers.next(), |ticket| ticket.first_number);
-        self.view = View(Arc::new(State { settled_below, ..state }));
+        self.view = View(Arc::new(State { settled_below: self.settled_below(), ..state }));
         Ok(self.view.clone())
     }
 }

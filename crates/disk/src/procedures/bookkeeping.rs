@@ -77,11 +77,10 @@ pub(crate) async fn record(disk: Disk, epoch: Epoch) {
         let (array, id) = (Array::of(&disk), disk.id());
         // A drain looks for itself (D2).
         let is_flushed = disk.state().switches().makes_flushes_durable();
-        let (mut recorded, is_broken) =
-            join(blockpool_store::record(&array, id, counted.position(), replaces), async {
-                is_flushed && counted.view.lacks_earlier_segment(&array).await
-            })
-            .await;
+        let (mut recorded, is_broken) = join(blockpool_store::record(&array, id, counted.position(), None), async {
+            is_flushed && counted.view.lacks_earlier_segment(&array).await
+        })
+        .await;
         if recorded.is_ok() && replaces.is_none() {
             recorded = blockpool_store::record_epoch(&array, id, epoch).await;
         }
@@ -91,13 +90,18 @@ pub(crate) async fn record(disk: Disk, epoch: Epoch) {
             continue;
         }
         drop(shown.take());
-        (replaces, backoff) = (Some(counted.position()), Backoff::default());
+        let replaced = replaces.replace(counted.position());
+        backoff = Backoff::default();
         if is_broken {
             let broken = counted.view.checkpoint();
             disk.change(|state| state.owner_of(epoch).map(|it| it.broken_trail = it.broken_trail.max(Some(broken))));
             disk.until(|state| (marks(state)?.counted().view.checkpoint() != broken).then_some(())).await;
         } else {
             note();
+        }
+        // No flush waits for this.
+        if let Some(old) = replaced.filter(|old| *old < counted.position()) {
+            blockpool_store::delete_record(&array, id, old).await;
         }
     }
 }

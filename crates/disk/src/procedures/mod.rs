@@ -25,6 +25,7 @@ pub(crate) mod reservation;
 mod room;
 pub(crate) mod snapshots;
 mod spare;
+mod staging;
 pub(crate) mod steward;
 pub(crate) mod stored;
 mod strays;

@@ -176,6 +176,11 @@ impl Log {
         self.cuts.front()
     }
 
+    /// Oldest first.
+    pub fn closed_cuts(&self) -> impl Iterator<Item = &Cut> {
+        self.cuts.iter().filter(|cut| cut.is_closed)
+    }
+
     /// Later writes go to another cut.
     pub fn close_oldest(&mut self) -> Option<&Cut> {
         let oldest = self.cuts.front_mut()?;

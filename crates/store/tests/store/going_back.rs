@@ -77,6 +77,17 @@ pub fn a_batch_survives_going_back_to_its_own_middle() {
 }
 
 #[test]
+pub fn a_staged_batch_survives_going_back_to_any_moment_of_it_or_the_one_before() {
+    assert_survives(sparse, |disk, tick| {
+        let (array, first, second) = (disk.array.clone(), disk.cut_of(40..44), disk.cut_of(42..60));
+        let io = Ticking(&array, tick);
+        let staged = crate::staging::stage(disk, &io, &second)?;
+        block_on(disk.writer.append(&io, &first))?;
+        block_on(disk.writer.append_staged(&io, &second, staged))
+    });
+}
+
+#[test]
 pub fn a_checkpoint_doesnt_count_without_its_layer() {
     assert_survives(sparse, |disk, tick| block_on(disk.writer.checkpoint(&Ticking(&disk.array, tick))));
 }

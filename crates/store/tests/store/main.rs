@@ -11,4 +11,5 @@ mod mutations;
 #[cfg(debug_assertions)]
 mod planted;
 mod rules;
+mod staging;
 mod sweep;

@@ -1,7 +1,7 @@
 //! Each planted bug fails a test that passes without it.
 
 use crate::disk::{Disk, plain};
-use crate::{bounds, going_back, model, rules, sweep};
+use crate::{bounds, going_back, model, rules, staging, sweep};
 use blockpool_store::Settings;
 use blockpool_store::planted::{BUGS, Bug, plant};
 
@@ -28,6 +28,8 @@ fn test_that_finds(bug: Bug) -> fn() {
         Bug::DamagedSegmentDropped => rules::the_cleaner_keeps_a_segment_with_a_failed_block_which_may_come_back,
         Bug::NoReadBack => rules::a_batch_doesnt_count_if_the_array_goes_back_at_any_point_of_it,
         Bug::WritesNotSampled => going_back::a_batch_survives_going_back_to_its_own_middle,
+        Bug::StagedNotSampled => going_back::a_staged_batch_survives_going_back_to_any_moment_of_it_or_the_one_before,
+        Bug::DeletesStaged => staging::staged_batches_outlast_the_checkpoints_and_sweeps_before_them,
         Bug::NewFilesUnconfirmed => going_back::a_checkpoint_doesnt_count_without_its_layer,
         Bug::OrphanTakenForEnd => going_back::a_checkpoint_that_was_written_after_a_restore_is_not_the_end,
         Bug::DeletesAfterRollback => rules::nothing_is_deleted_from_a_folder_that_has_gone_back,
