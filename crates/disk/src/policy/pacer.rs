@@ -123,6 +123,10 @@ impl Pacer {
         self.window(now) / self.mean_seconds
     }
 
+    pub fn round_trips_for(&self, now: Time, bytes: usize) -> f64 {
+        (bytes / OP_BYTES) as f64 / self.window(now)
+    }
+
     pub fn tick(&mut self, now: Time, unlogged_bytes: usize) {
         let is_due = self.oldest_batch(now).is_some_and(|age| age >= self.interval);
         let ops = if is_due { unlogged_bytes / OP_BYTES + OPS_AROUND_BATCH * self.batches.len() } else { 0 };

@@ -12,6 +12,8 @@ use std::collections::BTreeMap;
 
 /// A staged cut takes a segment of its own. That is worth its ops from this part of a full segment on.
 const LEAST_SEGMENT_SHARE: usize = 16;
+/// If the pacer takes more round trips for a cut, the few between two batches hardly count.
+const MOST_ROUND_TRIPS: f64 = 64.0;
 /// Enough to outlast a checkpoint. They take at most half of the room that an array has until it counts as scarce.
 const MOST_CUTS: usize = 8;
 
@@ -81,7 +83,8 @@ impl<'a> Staging<'a> {
         // The batches of several heavy writers overlap as it is, and need the room to compress.
         let is_heaviest = 2 * owner.log.bytes() > disk.memory.own.bytes();
         let is_usual = !is_failing && !state.awaits_replacement() && room::is_plentiful(disk);
-        if !is_heaviest || !is_usual || cuts.len() >= MOST_CUTS {
+        let is_quick = disk.pacer.borrow().round_trips_for(disk.io.now(), cut.bytes()) <= MOST_ROUND_TRIPS;
+        if !is_heaviest || !is_quick || !is_usual || cuts.len() >= MOST_CUTS {
             return None;
         }
         let room = disk.memory.room_to_compress((cut.bytes() / BLOCK_BYTES).min(disk.memory.cut_writes))?;
