@@ -42,6 +42,7 @@ pub(crate) struct Owner {
     /// A try at a change may be the last thing in the folder, where a reopen would find it (S10).
     pub has_stray_change: bool,
     pub upkeep: Upkeep,
+    pub job_committed_at: Option<Time>,
     /// Other disks need the room that its garbage takes. A disk that logs finds that out by itself (D6).
     pub owes_room: bool,
     /// The folder has had the file that says that this epoch has no record yet.
@@ -110,6 +111,7 @@ impl Owner {
             is_replacing: false,
             has_stray_change: false,
             upkeep: Upkeep::Idle(None),
+            job_committed_at: None,
             owes_room: false,
             is_begun: false,
             swept: None,
