@@ -122,9 +122,11 @@ impl<'a> Place<'a> {
     /// Linux asks the server again before it refuses to make a name that it has cached. The link can never be made,
     /// because its source is a folder.
     pub fn confirm(&self) -> io::Result<bool> {
-        if if_present(Attributes::cached_at(&self.path))?.is_none() {
-            return Ok(false);
-        }
+        // An NFS client doesn't ask about a name that it hasn't cached.
+        Ok(self.refuses_link()? || if_present(Attributes::cached_at(&self.path))?.is_some() && self.refuses_link()?)
+    }
+
+    fn refuses_link(&self) -> io::Result<bool> {
         match rustix::fs::linkat(CWD, self.parent().path.join("."), CWD, &self.path, AtFlags::empty()) {
             Err(Errno::EXIST) => Ok(true),
             Ok(()) | Err(Errno::PERM | Errno::NOENT | Errno::ROFS | Errno::ACCESS) => Ok(false),
