@@ -123,7 +123,8 @@ impl<'a> Place<'a> {
     /// because its source is a folder.
     pub fn confirm(&self) -> io::Result<bool> {
         // An NFS client doesn't ask about a name that it hasn't cached.
-        Ok(self.refuses_link()? || if_present(Attributes::cached_at(&self.path))?.is_some() && self.refuses_link()?)
+        Ok(self.refuses_link().unwrap_or(false)
+            || if_present(Attributes::cached_at(&self.path))?.is_some() && self.refuses_link()?)
     }
 
     fn refuses_link(&self) -> io::Result<bool> {
