@@ -78,13 +78,20 @@ fn writes_are_logged_within_ten_seconds_on_uneven_paths() {
     }
 }
 
-/// A known issue. When the jitter begins, the floor waits until a write is 5 s old, and then needs seconds to grow.
 #[test]
-#[should_panic(expected = "misses the aim")]
 fn a_lone_heavy_writer_is_logged_within_ten_seconds_on_a_jittery_path() {
     let figures = burst(&format!("{STEADY_WRITERS} --path jittery --hosts 3 --writers 1"));
     assert!(figures.worst_unlogged_seconds < 11.0 && figures.oldest_unlogged_seconds < 9.0, "{figures:?}");
     assert!(figures.worst_unlogged_seconds < 10.0, "the oldest write misses the aim: {figures:?}");
+}
+
+/// On the bare array, four writes of 1 MiB at a time get half of its ops.
+#[test]
+fn a_lone_writer_that_outlasts_its_buffers_gets_two_fifths_of_a_fast_array() {
+    let figures = burst(
+        "--hosts 3 --writers 1 --memory-mib 512 --write-blocks 16 --array-iops 20000 --offered-percent 90 --seconds 8",
+    );
+    assert!(figures.least_share > 0.4 && figures.read_p99_ms < 10.0, "{figures:?}");
 }
 
 /// The writers and readers need two thirds of what is left.

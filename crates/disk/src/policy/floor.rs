@@ -4,8 +4,10 @@
 //! it delays *every* answer to *every* host. So hosts tell each other how far their quickest answers have risen lately.
 //! While all have risen, the floor is off. A queue then drains, and a longer path soon counts as usual.
 //!
-//! Like a TCP sender, a host learns its share of the array's capacity from those queues: each cuts the floor, which then
-//! grows back slowly at first. See journal/a-floor-for-logging.md.
+//! The floor is a window, sized by the usual latency, so it can make only a short queue. Each queue cuts it. If the latency
+//! is then near the array's idle one, the array is simply full. The pacer's own window is right for that, so the floor stays
+//! below it. Otherwise the floor grows back, later after each queue that soon follows another.
+//! See journal/a-floor-for-logging.md and journal/the-floor-on-a-full-array.md.
 
 use crate::interface::message::Rises;
 use blockpool_block::TICK;
@@ -14,18 +16,35 @@ use std::collections::VecDeque;
 /// A rise is measured against this many ticks. So a path that becomes longer turns the floor off for that long.
 const USUAL_TICKS: usize = 15;
 /// The pacer keeps a queue this short on purpose.
-const HARMLESS_RISE_SECONDS: f64 = 0.003;
+const HARMLESS_RISE_SECONDS: f64 = 0.002;
 /// A rise may be jitter up to this share of the way from the quickest answer to the mean. More would hide real queues.
 const JITTER_SHARE: f64 = 0.75;
-/// What a queue leaves of the floor.
-const SHARE_AFTER_QUEUE: f64 = 0.7;
-/// The floor's relative growth in a second rises by this much with each second since the last queue, up to the most.
-/// So it is back after 1.3 s, and ten times as high after 3.6 s.
-const GROWTH_PER_CALM_SECOND: f64 = 0.4;
+/// Below this many times the idle latency, the path adds too little to mislead the pacer.
+const NEAR_IDLE: f64 = 3.0;
+/// What a queue leaves of the floor near the idle latency, and elsewhere, where jitter may have passed for a queue.
+const SHARE_ON_FULL_ARRAY: f64 = 0.2;
+const SHARE_ON_LONG_PATH: f64 = 0.7;
+const LEAST_SHARE: f64 = 0.01;
+/// A queue that comes this soon after the floor could grow again doubles the next wait, and adds a second to it.
+const SOON_SECONDS: f64 = 3.0;
+const LONGEST_WAIT_SECONDS: f64 = 30.0;
+/// The floor's relative growth in a second rises by this much with each second of growth, up to the most. So it has
+/// doubled after 1.9 s, and is ten times as high after 3.4 s.
+const GROWTH_PER_SECOND: f64 = 0.4;
 const MOST_GROWTH: f64 = 2.5;
-/// Any array takes this from each host.
-const LEAST_OPS_PER_SECOND: f64 = 4.0;
-const FIRST_OPS_PER_SECOND: f64 = 16.0;
+/// While no batch is due, it grows at least by this much.
+const RECOVERY: f64 = 0.05;
+
+/// What the pacer knows.
+#[derive(Clone, Copy)]
+pub(crate) struct Pace {
+    /// Zero while no batch is due.
+    pub needed_ops_per_second: f64,
+    pub mean_seconds: f64,
+    pub idle_seconds: Option<f64>,
+    /// Without the floor.
+    pub window: f64,
+}
 
 /// This host's latencies in one tick.
 #[derive(Clone, Copy)]
@@ -35,32 +54,51 @@ struct Latencies {
 }
 
 pub(crate) struct Floor {
-    allowed_ops_per_second: f64,
+    /// Of the need. Hosts have like shares, so those that are furthest behind get the most.
+    share: f64,
     needed_ops_per_second: f64,
     quickest_seconds: Option<f64>,
     /// The newest first. A tick without answers repeats the one before.
     usual: VecDeque<Latencies>,
     rises: Rises,
-    /// Since the last queue. Zero while there is one.
-    calm_seconds: f64,
+    queue: Option<Queue>,
+    /// How long the share waits after its last cut, how long ago that was, and how long it has been growing.
+    wait_seconds: f64,
+    since_cut_seconds: f64,
+    growing_seconds: f64,
+}
+
+/// As it was when it was noticed.
+struct Queue {
+    mean_seconds: f64,
+    floors_window: f64,
 }
 
 impl Default for Floor {
     fn default() -> Floor {
         Floor {
-            allowed_ops_per_second: FIRST_OPS_PER_SECOND,
+            share: 1.0,
             needed_ops_per_second: 0.0,
             quickest_seconds: None,
             usual: VecDeque::new(),
             rises: Rises::default(),
-            calm_seconds: f64::INFINITY,
+            queue: None,
+            wait_seconds: 0.0,
+            since_cut_seconds: f64::INFINITY,
+            growing_seconds: 0.0,
         }
     }
 }
 
 impl Floor {
-    pub fn ops_per_second(&self) -> f64 {
-        if self.calm_seconds > 0.0 { self.allowed_ops_per_second.min(self.needed_ops_per_second) } else { 0.0 }
+    /// In ops.
+    pub fn window(&self, mean_seconds: f64) -> f64 {
+        let share = if self.queue.is_none() { self.share } else { 0.0 };
+        share * self.needed_ops_per_second * self.usual_seconds(mean_seconds)
+    }
+
+    fn usual_seconds(&self, mean_seconds: f64) -> f64 {
+        self.usual.iter().map(|it| it.mean_seconds).fold(mean_seconds, f64::min)
     }
 
     /// What other hosts should [`hear`](Self::hear).
@@ -79,22 +117,40 @@ impl Floor {
         self.quickest_seconds = Some(self.quickest_seconds.map_or(seconds, |quickest| quickest.min(seconds)));
     }
 
-    /// The need is zero while no batch is due.
-    pub fn tick(&mut self, needed_ops_per_second: f64, mean_seconds: f64) {
+    /// Once it has found the array full, it gives the window that fits, for the pacer to go on from.
+    pub fn tick(&mut self, pace: Pace) -> Option<f64> {
+        let Pace { needed_ops_per_second, mean_seconds, .. } = pace;
         self.needed_ops_per_second = needed_ops_per_second;
-        let used_ops_per_second = self.ops_per_second();
+        let floors_window = self.window(mean_seconds);
         if self.is_queued_after_tick(mean_seconds) {
-            if used_ops_per_second > 0.0 {
-                self.allowed_ops_per_second = (SHARE_AFTER_QUEUE * used_ops_per_second).max(LEAST_OPS_PER_SECOND);
-            }
-            self.calm_seconds = 0.0;
-            return;
+            self.queue.get_or_insert(Queue { mean_seconds, floors_window });
+            return None;
         }
-        self.calm_seconds += TICK.as_secs_f64();
-        if self.allowed_ops_per_second < needed_ops_per_second {
-            let growth = (GROWTH_PER_CALM_SECOND * self.calm_seconds).min(MOST_GROWTH);
-            self.allowed_ops_per_second *= (growth * TICK.as_secs_f64()).exp();
-        }
+        self.since_cut_seconds += TICK.as_secs_f64();
+        let usual_seconds = self.usual_seconds(mean_seconds);
+        let is_near_idle = pace.idle_seconds.is_some_and(|idle| usual_seconds < NEAR_IDLE * idle);
+        let Some(queue) = self.queue.take().filter(|queue| queue.floors_window > 0.0) else {
+            self.grow(floors_window > pace.window || !is_near_idle);
+            return None;
+        };
+        // By now a longer path counts as usual, and all of the window has fitted.
+        let fitted = (usual_seconds / queue.mean_seconds).min(1.0);
+        self.cut(if is_near_idle { SHARE_ON_FULL_ARRAY * fitted } else { SHARE_ON_LONG_PATH * fitted.sqrt() });
+        is_near_idle.then_some(queue.floors_window * fitted)
+    }
+
+    fn cut(&mut self, left: f64) {
+        let is_soon = self.since_cut_seconds < self.wait_seconds + SOON_SECONDS;
+        self.wait_seconds = if is_soon { (2.0 * self.wait_seconds + 1.0).min(LONGEST_WAIT_SECONDS) } else { 0.0 };
+        (self.share, self.since_cut_seconds, self.growing_seconds) = ((self.share * left).max(LEAST_SHARE), 0.0, 0.0);
+    }
+
+    fn grow(&mut self, is_needed: bool) {
+        let grows = is_needed && self.since_cut_seconds > self.wait_seconds;
+        self.growing_seconds = if grows { self.growing_seconds + TICK.as_secs_f64() } else { 0.0 };
+        let least = if self.needed_ops_per_second == 0.0 { RECOVERY } else { 0.0 };
+        let growth = (GROWTH_PER_SECOND * self.growing_seconds).clamp(least, MOST_GROWTH);
+        self.share = (self.share * (growth * TICK.as_secs_f64()).exp()).min(1.0);
     }
 
     fn is_queued_after_tick(&mut self, mean_seconds: f64) -> bool {
@@ -120,44 +176,56 @@ mod tests {
 
     const NEED: f64 = 1000.0;
 
-    fn answer_for(floor: &mut Floor, ticks: usize, seconds: f64) {
+    const IDLE_SECONDS: f64 = 0.005;
+
+    /// The pacer's own window is `window`. Gives the floor's pace at the end.
+    fn answer_beside(floor: &mut Floor, window: f64, ticks: usize, seconds: f64) -> f64 {
         for _ in 0..ticks {
             floor.learn(seconds);
-            floor.tick(NEED, seconds);
+            let idle_seconds = Some(IDLE_SECONDS);
+            floor.tick(Pace { needed_ops_per_second: NEED, mean_seconds: seconds, idle_seconds, window });
         }
+        (floor.window(seconds) / seconds).round()
+    }
+
+    fn answer_for(floor: &mut Floor, ticks: usize, seconds: f64) -> f64 {
+        answer_beside(floor, 0.0, ticks, seconds)
     }
 
     fn at_its_need() -> Floor {
         let mut floor = Floor::default();
-        answer_for(&mut floor, 20, 0.005);
-        assert_eq!(floor.ops_per_second(), NEED);
+        assert_eq!(answer_for(&mut floor, 20, IDLE_SECONDS), NEED);
         floor
     }
 
     #[test]
     fn a_queue_turns_the_floor_off_and_leaves_it_lower() {
         let mut floor = at_its_need();
-        answer_for(&mut floor, Rises::TICKS, 0.05);
-        assert_eq!(floor.ops_per_second(), 0.0);
-        answer_for(&mut floor, 2, 0.005);
-        assert!((0.7 * NEED..0.75 * NEED).contains(&floor.ops_per_second()));
+        assert_eq!(answer_for(&mut floor, Rises::TICKS, 0.01), 0.0);
+        assert!((0.1 * NEED..0.11 * NEED).contains(&answer_for(&mut floor, 2, IDLE_SECONDS)));
+    }
+
+    #[test]
+    fn on_a_full_array_it_grows_back_only_if_the_pacer_falls_below_it() {
+        let mut floor = at_its_need();
+        answer_for(&mut floor, Rises::TICKS, 0.01);
+        assert_eq!(answer_beside(&mut floor, 2.0, 600, IDLE_SECONDS), 0.1 * NEED);
+        assert_eq!(answer_beside(&mut floor, 0.1, 40, IDLE_SECONDS), NEED);
     }
 
     #[test]
     fn a_longer_path_has_the_whole_floor_again_after_three_seconds() {
-        let mut floor = at_its_need();
-        answer_for(&mut floor, 30, 0.25);
-        assert_eq!(floor.ops_per_second(), NEED);
+        assert_eq!(answer_for(&mut at_its_need(), 30, 0.25), NEED);
     }
 
     #[test]
     fn a_delay_that_spares_another_host_is_no_queue() {
         let (mut near, mut far) = (at_its_need(), at_its_need());
         for _ in 0..USUAL_TICKS {
-            answer_for(&mut near, 1, 0.005);
+            answer_for(&mut near, 1, IDLE_SECONDS);
             far.hear(near.to_tell());
             answer_for(&mut far, 1, 0.25);
-            assert_eq!(far.ops_per_second(), NEED);
+            assert!(far.share == 1.0 && far.queue.is_none());
         }
     }
 }

@@ -10,7 +10,7 @@
 //! The idle latency is only an estimate, and a busy network's delay passes for a queue. So a host whose batch is due has
 //! a [`Floor`]. On a full array that is off, and a host whose batch is late or awaited has a fixed share.
 
-use super::floor::Floor;
+use super::floor::{Floor, Pace};
 use blockpool_block::{IdleLatency, Incarnation, Time};
 use futures::channel::oneshot;
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +27,9 @@ const CATCH_UP: Duration = Duration::from_millis(1500);
 const GREATEST_WINDOW: f64 = 128.0;
 /// A host's target for the delay if each of its writers gets one op a second. At 100 ops it is a tenth of this.
 const QUEUE_SECONDS: f64 = 0.007;
+/// While buffers fill, the target is at least this, which falls only to a millisecond at thousands of ops. A fast writer's
+/// own bursts queue for that long.
+const LEAST_QUEUE_SECONDS: f64 = 0.0025;
 /// The error is the logarithm of wanted over measured latency. It is capped, so that one stray answer moves little.
 const GREATEST_ERROR: f64 = 0.25;
 const GAIN_PER_ANSWER: f64 = 0.04;
@@ -130,10 +133,19 @@ impl Pacer {
     pub fn tick(&mut self, now: Time, unlogged_bytes: usize) {
         let is_due = self.oldest_batch(now).is_some_and(|age| age >= self.interval);
         let ops = if is_due { unlogged_bytes / OP_BYTES + OPS_AROUND_BATCH * self.batches.len() } else { 0 };
-        self.floor.tick(ops as f64 / CATCH_UP.as_secs_f64(), self.mean_seconds);
+        let fitting = self.floor.tick(Pace {
+            needed_ops_per_second: ops as f64 / CATCH_UP.as_secs_f64(),
+            mean_seconds: self.mean_seconds,
+            idle_seconds: self.idle.seconds(),
+            window: self.window_without_floor(now),
+        });
+        // The floor's own queue has shrunk the window.
+        self.window = self.window.max(fitting.unwrap_or(0.0).min(GREATEST_WINDOW));
         // A gap that was left at a lower pace may last for seconds.
         let (since, ops) = self.gap_since;
-        if let Ok(gap) = Duration::try_from_secs_f64(ops as f64 / self.floor.ops_per_second()) {
+        if let Ok(gap) =
+            Duration::try_from_secs_f64(ops as f64 * self.mean_seconds / self.floor.window(self.mean_seconds))
+        {
             self.next_send = self.next_send.min(since + gap);
         }
     }
@@ -170,7 +182,7 @@ impl Pacer {
     }
 
     fn window(&self, now: Time) -> f64 {
-        self.window_without_floor(now).max((self.floor.ops_per_second() * self.mean_seconds).min(GREATEST_WINDOW))
+        self.window_without_floor(now).max(self.floor.window(self.mean_seconds).min(GREATEST_WINDOW))
     }
 
     fn window_without_floor(&self, now: Time) -> f64 {
@@ -254,7 +266,9 @@ impl Pacer {
         let writers = (self.writers * FIRST_WRITERS.0).min(self.writers + FIRST_WRITERS.1) as f64;
         let writers = writers.clamp(if self.is_urgent(now) { URGENT_WRITERS } else { 1.0 }, MOST_WRITERS);
         let (window, ops_per_second) = (self.window(now), self.ops_per_second(now));
-        let target_seconds = 1.05 * idle_seconds + QUEUE_SECONDS * (writers / ops_per_second).sqrt();
+        let seconds_per_op = writers / ops_per_second;
+        let least_queue = if self.writers > 0 { LEAST_QUEUE_SECONDS * seconds_per_op.powf(0.1) } else { 0.0 };
+        let target_seconds = 1.05 * idle_seconds + (QUEUE_SECONDS * seconds_per_op.sqrt()).max(least_queue);
         let error = (target_seconds / seconds).ln().clamp(-GREATEST_ERROR, GREATEST_ERROR);
         if std::mem::take(&mut self.was_limited) || error < 0.0 {
             // A low gain keeps shares steady, but a host with few answers must learn more from each.
