@@ -3,6 +3,7 @@
 use crate::MIB_BLOCKS;
 use crate::rig::Rig;
 use blockpool_block::DiskId;
+use blockpool_disk::{Command, Reply, Request, Switches};
 use blockpool_store::{
     Content, Cut, PageCache, Purpose, Records, Settings, find_end, find_records, has_passed_rescue, open_counted,
     rescue,
@@ -109,4 +110,23 @@ fn a_rescue_that_earlier_owners_have_gone_on_from_holds_no_export_up() {
     let third = rig.run_until(|rig| Some(rig.head(disk)).filter(|head| *head != second));
     assert!(third.inherits_log && third.base.epoch() == second.epoch);
     assert!(!is_passed(&rig, disk));
+}
+
+/// A database appends to its log, and flushes after each block. Its write, the read-back and the record follow each other.
+#[test]
+fn a_durable_flush_takes_under_four_round_trips_also_on_a_plain_disk() {
+    for create in [Rig::create, Rig::create_plain] {
+        let mut rig = Rig::new(3, 1 << 30, 20_000);
+        let disk = create(&mut rig);
+        let (switches, seen) = (Switches { durable_flush: true, ..Switches::default() }, rig.head(disk).epoch.number);
+        rig.command(0, disk, Command::Switch { switches, seen }).unwrap();
+        let client = rig.attach(0, disk);
+        let began = rig.now;
+        for block in 0..400 {
+            rig.write(client, block, 1);
+            assert!(matches!(rig.ask(client, Request::Flush), Reply::Written));
+        }
+        let each = crate::show("a flush", rig.now.since(began) / 400);
+        assert!(each < 4 * rig.array_latency);
+    }
 }
