@@ -1,5 +1,7 @@
 # A floor for logging on an uneven network
 
+[A later page](the-floor-on-a-full-array.md) changes how the floor starts and grows, and ends what this one leaves open.
+
 ## Problem
 
 In the whole storm on 60 busy machines, at 413b4366, 80 GiB stayed unlogged for 12 minutes. The array was 24 to 32% busy, and `status` said OK.

@@ -20,6 +20,7 @@ A **log** is a position (its **mark**) and the writes above it. A host keeps one
 
 **S3. Batches.** A batch holds all committed writes above the owner's mark. A checkpoint is a batch with a map. One is under way at a time, in a segment named by epoch and number.
 Never write other bytes to a place: repeat the same, or abandon the segment. Any host may send a write, any number of times. Once each has been answered it is durable, and the owner raises its mark and sends it to the peers. Only a higher mark makes a log forget.
+A later batch's blocks may be **staged**: sent early, to a file that no header names. Its headers are sent only once those blocks are durable and no other batch is under way. S11 spares a file that was staged when the counting position was sent.
 
 **S4. Counting.** A position **counts** once every peer has acknowledged it as its mark. The base counts too. Only what counts is reported as durable.
 
