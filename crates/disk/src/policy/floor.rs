@@ -32,6 +32,9 @@ const LONGEST_WAIT_SECONDS: f64 = 30.0;
 /// doubled after 1.9 s, and is ten times as high after 3.4 s.
 const GROWTH_PER_SECOND: f64 = 0.4;
 const MOST_GROWTH: f64 = 2.5;
+/// Near the idle latency, the floor's window may grow by this factor in a tick, from the pacer's own. A queue is then noticed
+/// before it is long. A host on a longer path has no time for that.
+const RAMP: f64 = 1.2;
 /// While no batch is due, it grows at least by this much.
 const RECOVERY: f64 = 0.05;
 
@@ -57,6 +60,7 @@ pub(crate) struct Floor {
     /// Of the need. Hosts have like shares, so those that are furthest behind get the most.
     share: f64,
     needed_ops_per_second: f64,
+    greatest_window: f64,
     quickest_seconds: Option<f64>,
     /// The newest first. A tick without answers repeats the one before.
     usual: VecDeque<Latencies>,
@@ -79,6 +83,7 @@ impl Default for Floor {
         Floor {
             share: 1.0,
             needed_ops_per_second: 0.0,
+            greatest_window: f64::INFINITY,
             quickest_seconds: None,
             usual: VecDeque::new(),
             rises: Rises::default(),
@@ -94,7 +99,7 @@ impl Floor {
     /// In ops.
     pub fn window(&self, mean_seconds: f64) -> f64 {
         let share = if self.queue.is_none() { self.share } else { 0.0 };
-        share * self.needed_ops_per_second * self.usual_seconds(mean_seconds)
+        (share * self.needed_ops_per_second * self.usual_seconds(mean_seconds)).min(self.greatest_window)
     }
 
     fn usual_seconds(&self, mean_seconds: f64) -> f64 {
@@ -120,15 +125,17 @@ impl Floor {
     /// Once it has found the array full, it gives the window that fits, for the pacer to go on from.
     pub fn tick(&mut self, pace: Pace) -> Option<f64> {
         let Pace { needed_ops_per_second, mean_seconds, .. } = pace;
+        let (before, is_queued) = (self.window(mean_seconds), self.is_queued_after_tick(mean_seconds));
+        let usual_seconds = self.usual_seconds(mean_seconds);
+        let is_near_idle = pace.idle_seconds.is_some_and(|idle| usual_seconds < NEAR_IDLE * idle);
         self.needed_ops_per_second = needed_ops_per_second;
+        self.greatest_window = if is_near_idle { RAMP * before.max(pace.window) } else { f64::INFINITY };
         let floors_window = self.window(mean_seconds);
-        if self.is_queued_after_tick(mean_seconds) {
+        if is_queued {
             self.queue.get_or_insert(Queue { mean_seconds, floors_window });
             return None;
         }
         self.since_cut_seconds += TICK.as_secs_f64();
-        let usual_seconds = self.usual_seconds(mean_seconds);
-        let is_near_idle = pace.idle_seconds.is_some_and(|idle| usual_seconds < NEAR_IDLE * idle);
         let Some(queue) = self.queue.take().filter(|queue| queue.floors_window > 0.0) else {
             self.grow(floors_window > pace.window || !is_near_idle);
             return None;
@@ -189,7 +196,7 @@ mod tests {
     }
 
     fn answer_for(floor: &mut Floor, ticks: usize, seconds: f64) -> f64 {
-        answer_beside(floor, 0.0, ticks, seconds)
+        answer_beside(floor, 0.45, ticks, seconds)
     }
 
     fn at_its_need() -> Floor {
@@ -210,7 +217,7 @@ mod tests {
         let mut floor = at_its_need();
         answer_for(&mut floor, Rises::TICKS, 0.01);
         assert_eq!(answer_beside(&mut floor, 2.0, 600, IDLE_SECONDS), 0.1 * NEED);
-        assert_eq!(answer_beside(&mut floor, 0.1, 40, IDLE_SECONDS), NEED);
+        assert_eq!(answer_beside(&mut floor, 0.1, 50, IDLE_SECONDS), NEED);
     }
 
     #[test]
