@@ -20,11 +20,13 @@ const HARMLESS_RISE_SECONDS: f64 = 0.002;
 /// A rise may be jitter up to this share of the way from the quickest answer to the mean. More would hide real queues.
 const JITTER_SHARE: f64 = 0.75;
 /// Below this many times the idle latency, the path adds too little to mislead the pacer.
-const NEAR_IDLE: f64 = 3.0;
+const NEAR_IDLE: f64 = 4.5;
 /// What a queue leaves of the floor near the idle latency, and elsewhere, where jitter may have passed for a queue.
 const SHARE_ON_FULL_ARRAY: f64 = 0.2;
 const SHARE_ON_LONG_PATH: f64 = 0.7;
 const LEAST_SHARE: f64 = 0.01;
+/// A cut is undone if the latency stays above this share of what it was at the queue. The floor had not caused that.
+const LASTING_SHARE: f64 = 0.7;
 /// A queue that comes this soon after the floor could grow again doubles the next wait, and adds a second to it.
 const SOON_SECONDS: f64 = 3.0;
 const LONGEST_WAIT_SECONDS: f64 = 30.0;
@@ -65,17 +67,28 @@ pub(crate) struct Floor {
     /// The newest first. A tick without answers repeats the one before.
     usual: VecDeque<Latencies>,
     rises: Rises,
+    ticks: usize,
     queue: Option<Queue>,
     /// How long the share waits after its last cut, how long ago that was, and how long it has been growing.
     wait_seconds: f64,
     since_cut_seconds: f64,
     growing_seconds: f64,
+    unconfirmed: Option<Cut>,
+}
+
+/// It stands unless the latency has stayed high by the time that the usual one is measured wholly after its queue began.
+struct Cut {
+    queue: Queue,
+    share_before: f64,
+    wait_seconds_before: f64,
+    since_cut_seconds_before: f64,
 }
 
 /// As it was when it was noticed.
 struct Queue {
     mean_seconds: f64,
     floors_window: f64,
+    tick: usize,
 }
 
 impl Default for Floor {
@@ -91,6 +104,8 @@ impl Default for Floor {
             wait_seconds: 0.0,
             since_cut_seconds: f64::INFINITY,
             growing_seconds: 0.0,
+            unconfirmed: None,
+            ticks: 0,
         }
     }
 }
@@ -131,22 +146,41 @@ impl Floor {
         self.needed_ops_per_second = needed_ops_per_second;
         self.greatest_window = if is_near_idle { RAMP * before.max(pace.window) } else { f64::INFINITY };
         let floors_window = self.window(mean_seconds);
+        self.ticks += 1;
         if is_queued {
-            self.queue.get_or_insert(Queue { mean_seconds, floors_window });
+            self.queue.get_or_insert(Queue { mean_seconds, floors_window, tick: self.ticks });
             return None;
         }
         self.since_cut_seconds += TICK.as_secs_f64();
-        let Some(queue) = self.queue.take().filter(|queue| queue.floors_window > 0.0) else {
-            self.grow(floors_window > pace.window || !is_near_idle);
-            return None;
-        };
-        // By now a longer path counts as usual, and all of the window has fitted.
-        let fitted = (usual_seconds / queue.mean_seconds).min(1.0);
-        self.cut(if is_near_idle { SHARE_ON_FULL_ARRAY * fitted } else { SHARE_ON_LONG_PATH * fitted.sqrt() });
-        is_near_idle.then_some(queue.floors_window * fitted)
+        let mut fitting = None;
+        match self.queue.take().filter(|queue| queue.floors_window > 0.0 && self.unconfirmed.is_none()) {
+            Some(queue) => {
+                let fitted = (usual_seconds / queue.mean_seconds).min(1.0);
+                fitting = is_near_idle.then_some(queue.floors_window * fitted);
+                self.cut(
+                    queue,
+                    if is_near_idle { SHARE_ON_FULL_ARRAY * fitted } else { SHARE_ON_LONG_PATH * fitted.sqrt() },
+                );
+            }
+            None => self.grow(floors_window > pace.window || !is_near_idle),
+        }
+        if let Some(cut) = self.unconfirmed.take_if(|cut| self.ticks >= cut.queue.tick + USUAL_TICKS)
+            && !is_near_idle
+            && usual_seconds > LASTING_SHARE * cut.queue.mean_seconds
+        {
+            (self.share, self.wait_seconds) = (cut.share_before, cut.wait_seconds_before);
+            self.since_cut_seconds += cut.since_cut_seconds_before;
+        }
+        fitting
     }
 
-    fn cut(&mut self, left: f64) {
+    fn cut(&mut self, queue: Queue, left: f64) {
+        self.unconfirmed = Some(Cut {
+            queue,
+            share_before: self.share,
+            wait_seconds_before: self.wait_seconds,
+            since_cut_seconds_before: self.since_cut_seconds,
+        });
         let is_soon = self.since_cut_seconds < self.wait_seconds + SOON_SECONDS;
         self.wait_seconds = if is_soon { (2.0 * self.wait_seconds + 1.0).min(LONGEST_WAIT_SECONDS) } else { 0.0 };
         (self.share, self.since_cut_seconds, self.growing_seconds) = ((self.share * left).max(LEAST_SHARE), 0.0, 0.0);
@@ -223,6 +257,15 @@ mod tests {
     #[test]
     fn a_longer_path_has_the_whole_floor_again_after_three_seconds() {
         assert_eq!(answer_for(&mut at_its_need(), 30, 0.25), NEED);
+    }
+
+    #[test]
+    fn a_cut_is_undone_if_the_latency_stays_high() {
+        let mut floor = at_its_need();
+        answer_for(&mut floor, Rises::TICKS, 0.04);
+        assert!(answer_for(&mut floor, 1, IDLE_SECONDS) < 0.1 * NEED);
+        answer_for(&mut floor, 2 * USUAL_TICKS, 0.04);
+        assert_eq!(floor.share, 1.0);
     }
 
     #[test]

@@ -186,7 +186,9 @@ impl Pacer {
     }
 
     fn window_without_floor(&self, now: Time) -> f64 {
-        let late_hosts = 1.0 + (self.sharing_hosts() - 1.0) * f64::from(self.others_late_share());
+        // Where buffers fill, hosts are late in turns, and one that took more would only make the others late.
+        let late_share = if self.writers > 0 { 1.0 } else { f64::from(self.others_late_share()) };
+        let late_hosts = 1.0 + (self.sharing_hosts() - 1.0) * late_share;
         let if_late = if self.is_late(now) { LATE_CLUSTER_WINDOW / late_hosts } else { 0.0 };
         self.window.max(self.least_window()).max(if_late.min(CLUSTER_WINDOW))
     }

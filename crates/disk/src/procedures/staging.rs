@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 /// A staged cut takes a segment of its own. That is worth its ops from this part of a full segment on.
 const LEAST_SEGMENT_SHARE: usize = 16;
 /// If the pacer takes more round trips for a cut, the few between two batches hardly count.
-const MOST_ROUND_TRIPS: f64 = 64.0;
+const MOST_ROUND_TRIPS: f64 = 32.0;
 /// Enough to outlast a checkpoint. They take at most half of the room that an array has until it counts as scarce.
 const MOST_CUTS: usize = 8;
 
