@@ -42,14 +42,21 @@ Two smaller changes are for files. Linux makes writes that lengthen a file one a
 | Staging, and read-backs side by side | 512 |
 | That, and a target of at least a millisecond for the queue while buffers fill | 560 |
 
-REAL
+On real processes it has only been run on a machine with four times as much work as cores. It gave 145 MiB/s on the stand-in array, which shows nothing, and 104 on the slow mount.
+So the aim of 540 MiB/s is met only in the model, whose writer has 1 MiB in flight and whose cores take no time.
 
 ## A durable flush
 
 It needs its write, the read-back and the record, in turn. It also waited for the deletion of the record before, which it no longer does.
 On a plain disk, each pass of write-back ended with a checkpoint, which gave the next pass its work. So from the first checkpoint on, most flushes waited for one. Passes now rest for 5 s while flushes are durable and nobody waits.
 
-FLUSH
+| Round trips for a flush | Layered | Plain |
+|---|--:|--:|
+| In virtual time, where each request is one | 3.4 | 3.5 |
+| On the slow mount, before | 14 | 50 |
+| On the slow mount, now, in one run on a busy machine | 10 | 11 |
+
+So the aim of 4 is missed on files. That mount remembers no name in a disk's folder, and syncs the folder after a create. NFS should take five or six, which was not measured.
 
 ## Idle guests
 

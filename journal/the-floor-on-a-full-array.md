@@ -41,7 +41,7 @@ The others give the oldest unlogged write in s. *Three hosts* are the jittery ca
 | 5. That near the idle latency, and waits elsewhere | 26 | 38 | 10.8 | 19.9¹ | **over 11** | **20.4** |
 | 6. The ramp, and undoing cuts | | 42 | 11.2 | 15.9 | 9.0 | 8.6 |
 | 7. "Near" is 4.5 times the idle latency, and not 3 | | 30 | | | | |
-| **8. Equal shares for late hosts, as built** | BURST | 22 | FEWOPS | 15.8 | THREE | PATHJ |
+| **8. Equal shares for late hosts, as built** | 19 | 22 | 15.8 | 15.8 | under 10 | 9.6 |
 
 ¹ These had [staging](staging-batches.md) on a full array too, which adds 4 s.
 
@@ -55,7 +55,19 @@ The others give the oldest unlogged write in s. *Three hosts* are the jittery ca
 
 ## The result
 
-RESULT
+| Row, as 413b4366; the first floor; now | Oldest unlogged write, s | p99 wait, s | Read p99, ms |
+|---|--:|--:|--:|
+| `stream` | 15.0; 26.2; **15.8** | 113; 128; 114 | |
+| `burst` | 17.0; 15.2; 10.9 | 1.32; 2.06; **1.52** | 23; 82; 19 |
+| `burst-wide` | 20.7; 28.3; 17.5 | 1.26; 2.21; 1.29 | 24; 145; 22 |
+| `login` | 29.1; 34.0; 26.7 | 42.9; 55.8; 43.6 | 17; 29; 20 |
+| `workday` | 19.6; 20.7; 18.1 | 6.80; 9.56; **8.12** | 1180; 1196; 1196 |
+| `morning-few-ops` | 32.0; 34.5; 30.9 | 10.6; 18.4; **15.8** | 30; 36; 31 |
+| `path-uneven` | 97; 9.4; 8.6 | | |
+| `path-jittery` | 65; 7.5; **9.6** | | |
+
+The last figures include other changes of the same days. The lone writer's oldest write is now under 7 s.
+`morning-few-ops` waits 11.2 s without the equal shares. With at most two and four times an equal share it waits 12.2 and 15.2 s, so chance plays a large part there. `path-jittery` has little room left.
 
 The constants were tuned on these same rows and tests. Nothing here was measured on real processes under overload, or on a site of several cells.
 A host on a path that adds under 20 ms can still take a real queue for a full array. Its floor then needs about 3 s to grow back.
