@@ -312,10 +312,10 @@ pub enum ImageCommand {
         /// The image's name
         name: String,
     },
-    /// Load the blocks of an image's boot trace into the pool now
+    /// Load the blocks of an image's boot trace into the pool and onto every host now
     ///
     /// An image that has no trace first borrows one from an image whose content it shares. The command returns once
-    /// the pool has the whole boot, or takes no more of it.
+    /// the pool and every host have the whole boot, or take no more of it.
     Warm {
         /// The image's name
         name: String,
