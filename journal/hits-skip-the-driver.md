@@ -67,11 +67,24 @@ Through QEMU, in turn with 413b4366:
 The new runs are of three successive builds. **The writes took twice as long.** A write now passes the guest's thread, and on so full a machine each thread queues for a core.
 So the driver now sends such a write's reply itself, which saves one of its two extra wake-ups. The last run has that, and the noise hides any gain. An idle machine was not to be had.
 
+`one-host --time 500ms --mib 64` gave these on the same full machine. Each figure is one run, with the hosts' CPU for a request in µs.
+
+| | Before | New |
+|---|---|---|
+| 4 KiB reads, thousands a second, against 413b4366 | 112 (10.3), 42 (9.2) | 137 (6.7), 118 (7.2) |
+| 64 KiB reads, GB/s | 2.9 (29), 1.3 (24) | 3.9 (24), 1.5 (27) |
+| 4 KiB reads where the clock may stop | 60 (18) | 89 (**29**) |
+| 4 KiB writes, against 413b4366 | 54 (17), 30 (29) | **35** (31), **25** (30) |
+| 4 KiB writes, against 8ea0c395, where this work began | 59 (36) | 85 (37) |
+| 1 MiB writes, GB/s, against the same | 0.53 (5,900) | 0.45 (6,400) |
+
+I did not find out why reads took more CPU where the clock may stop.
+
 With 1,000 busy clones on a host of 1 GiB there were 32 threads for hits, and the process grew from 104 to 150 MiB. Three seconds after the load there were none.
 
 ## What failed, and wrong guesses
 
-- I expected the first read of each 8 MiB to be rare. It was a fifth of a sampled boot's reads, so the bitmap got its second level.
+- I expected the first read of each 8 MiB to be rare. It was a sixth of a sampled boot's reads, so the bitmap got its second level.
 - Threads were first taken back as soon as writes outnumbered hits. A boot writes in bursts, and eleven of 33 threads ended and began again within a second. The driver also waited for each to end.
 - The first model kept every publication and version apart, and did not end within 40 s. With only those that are still reachable, it has a million states.
 - The end-to-end tests and the check of the promises never met a hit at first: on a virtual machine `host.clock_may_stop` is true by default. The check now draws it.
