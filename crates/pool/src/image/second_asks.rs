@@ -13,12 +13,17 @@ use crate::services::Services;
 use blockpool_block::Time;
 use std::collections::VecDeque;
 
+/// If more asks than this are late within a tick, this host's own link is probably full, and second answers would add to
+/// that. The others then wait until pings have shown that their home lags.
+const MOST_LATE_IN_A_TICK: u32 = 2;
+
 #[derive(Default)]
 pub struct SecondAsks {
     /// The pages of guests' asks, and when those were sent. The oldest is first.
     sent: VecDeque<(Time, PageId)>,
     /// Those that go to a host that lags.
     at_once: Vec<PageId>,
+    late_this_tick: u32,
 }
 
 /// A second home is passed only if it is silent, as when a rack has stopped. Otherwise an array that hangs, or this
@@ -44,6 +49,10 @@ impl SecondAsks {
         }
     }
 
+    pub fn tick(&mut self) {
+        self.late_this_tick = 0;
+    }
+
     pub fn due(&self, members: &Members) -> Option<Time> {
         self.sent.front().map(|(sent_at, _)| *sent_at + members.patience())
     }
@@ -60,7 +69,10 @@ impl SecondAsks {
                 if !is_timeout || services.io.now() < sent_at + services.members.patience() {
                     return;
                 }
-                double(services, pages, home, page, |_, ask| is_unanswered(ask));
+                self.late_this_tick += 1;
+                if self.late_this_tick <= MOST_LATE_IN_A_TICK {
+                    double(services, pages, home, page, |_, ask| is_unanswered(ask));
+                }
             }
             self.sent.pop_front();
         }

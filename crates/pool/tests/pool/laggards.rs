@@ -117,6 +117,16 @@ fn a_read_whose_homes_all_stand_still_waits_for_under_a_second() {
 }
 
 #[test]
+fn a_host_whose_own_link_fills_up_asks_few_second_homes() {
+    let mut cluster = Cluster::new(8, 8192);
+    cluster.bed.hosts[0].lag = 20 * MILLISECOND;
+    (0..100).for_each(|page| cluster.start_read(0, &image(2), page * 256..page * 256 + 1));
+    (0..100).for_each(|_| drop(cluster.next_found()));
+    let second_asks = cluster.sum(|stats| stats.second_asks);
+    assert!(second_asks < 20, "{second_asks}");
+}
+
+#[test]
 fn all_hosts_ask_the_same_second_home_and_only_while_the_first_is_late() {
     let mut cluster = Cluster::new(8, 8192);
     cluster.bed.hosts[1].lag = 150 * MILLISECOND;
