@@ -42,7 +42,13 @@ Two smaller changes are for files. Linux makes writes that lengthen a file one a
 | Staging, and read-backs side by side | 512 |
 | That, and a target of at least a millisecond for the queue while buffers fill | 560 |
 
-On real processes it has only been run on a machine with four times as much work as cores. It gave 145 MiB/s on the stand-in array, which shows nothing, and 104 on the slow mount.
+On real processes it has only been run on a machine with over twice as much work as cores, for 5 s each, in turn, and as a build with debug assertions.
+
+| MiB/s | 413b4366 | Now |
+|---|--:|--:|
+| The stand-in array | 129, 87, 87 | 186, 135, 148 |
+| The slow mount | 40, 40, 38 | 124, 102 |
+
 So the aim of 540 MiB/s is met only in the model, whose writer has 1 MiB in flight and whose cores take no time.
 
 ## A durable flush
@@ -53,8 +59,9 @@ On a plain disk, each pass of write-back ended with a checkpoint, which gave the
 | Round trips for a flush | Layered | Plain |
 |---|--:|--:|
 | In virtual time, where each request is one | 3.4 | 3.5 |
-| On the slow mount, before | 14 | 50 |
-| On the slow mount, now, in one run on a busy machine | 10 | 11 |
+| The same, without the rest | 3.4 | 5.0 |
+| On the slow mount, before | 14 | 44 to 50 |
+| On the slow mount, now, on a busy machine | 10 | 10 to 11 |
 
 So the aim of 4 is missed on files. That mount remembers no name in a disk's folder, and syncs the folder after a create. NFS should take five or six, which was not measured.
 
