@@ -36,6 +36,8 @@ These are real, from `scripts/measure-targets`, once each and in turn. The machi
 | Alike: moved, as a share of what is read | 101% | 1.0% |
 | The lab's images, of which half fit: wait | 7.62 | 3.92 |
 | The lab's images: moved | 101% | 60% |
+| A second morning in place of the restart, alike: wait | 2.71 | 1.64 |
+| The same: moved | 92% | 1.0% |
 
 Alike Debian boots moved 1.3% after the same notice. With no notice nothing is resident, and unrelated images move as much as before.
 
@@ -71,6 +73,10 @@ The price is room for desktops' own blocks, which is those 3% of reads. The medi
 It costs a round trip that the lead hides, and an idle host has made it for every page of every boot, even those that it has no room for. A miss and a guess still go by address, since they can't spare that round trip.
 
 **The home says when an answer will be late.** In the prototype, asks that waited for the array filled the window, and the bound gained nothing in a restart. Those now leave the window.
+
+**So does an ask that a later one has overtaken.** On uneven machines, asks to slow homes filled the window: 3.56 against 3.15 with no bound (model, `storm-restart`, 24 hosts).
+With this rule, three seeds of a later build went from 3.26, 3.49 and 3.69 to 3.03, 3.41 and 3.39, and the narrow `storm-second` stayed at 2.40.
+If all round trips are long, a host still fetches only 2 MiB in each. One real cold run with 0.5 to 80 ms waited 96 s against 64 before, in unlike conditions. That was not isolated.
 
 **Pages are shuffled by their keys.** Every n-th page of the trace would be more even, but each new boot shifts the trace, and all hosts would fetch another part.
 

@@ -18,6 +18,7 @@ const STALE_TICKS: u32 = 2;
 pub struct Inflow {
     /// The pages with an ask that waits for room, the oldest first.
     queued: VecDeque<PageId>,
+    /// The pages with an ask that has been sent, the oldest first.
     flying: Vec<PageId>,
 }
 
@@ -37,12 +38,10 @@ impl Inflow {
         if self.queued.is_empty() {
             return;
         }
-        let mut flying = 0;
-        self.flying.retain(|page| {
-            let blocks = flying_blocks(pages, *page);
-            flying += blocks;
-            blocks > 0
-        });
+        // An ask that a later one has overtaken waits for its home, and not in this host's link.
+        let ended = self.flying.iter().rposition(|page| flying_blocks(pages, *page) == 0);
+        self.flying.drain(..ended.map_or(0, |last| last + 1));
+        let mut flying: u32 = self.flying.iter().map(|page| flying_blocks(pages, *page)).sum();
         while let Some(page) = self.queued.pop_front_if(|_| flying < WINDOW_BLOCKS) {
             let Some(open) = pages.get_mut(page) else { continue };
             for ask in Vec::from_iter(open.take_asks(|ask| ask.stage == Stage::Queued)) {
@@ -53,7 +52,7 @@ impl Inflow {
                 io.send(ask.to, ask.message(open.image().clone(), page));
                 flying += ask.mask.count_ones();
             }
-            if !self.flying.contains(&page) {
+            if !self.flying.contains(&page) && flying_blocks(pages, page) > 0 {
                 self.flying.push(page);
             }
             pages.settle(io, page);
