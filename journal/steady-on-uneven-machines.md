@@ -86,11 +86,11 @@ already name ended logs. A host with no clients, or with too few others to keep 
 
 | Longest stall on the restarted host, s, at a load average of about 100 | Its reader | Its writers |
 |---|---|---|
-| A crash | 1.1, 1.3 | 1.9, 2.0 |
-| Handing over after 0.5 s | 1.3, 1.4, 1.5 | 1.6, 2.4, 2.7 |
+| A crash | 1.1, 1.1, 1.3 | 1.9, 2.0, 2.2 |
+| Handing over after 0.5 s | 1.3, 1.4, 1.4, 1.4, 1.5 | 1.6, 1.7, 2.4, 2.7, 3.4 |
 | Handing a backlog over at once, which was dropped | 1.1, 1.3, 1.3 | 4.5, 5.2, 5.5 |
 
-So a restart is near a crash, and not yet always as good. I don't know why the last row's writers wait longer. Its build also has other changes of the same hour.
+So a restart is near a crash, and not yet always as good. I don't know why the last row's writers wait longer.
 
 I first let the owner's estimate of its logging time decide. It was several times too long for a lone writer, since a stopping host speeds up. Serving guests until the backlog is
 gone was not built: it needs a second way to slow writers, and makes the restart as long as the backlog.
