@@ -219,6 +219,9 @@ fn a_map_that_is_far_too_small_stays_within_its_share_and_is_never_wrong() {
             }
         }
         assert!(hits > 100, "{hits}");
-        assert!(driver.publisher.bytes() <= MEMORY_BYTES / 16, "shuttle's locks are large");
+        // Each slot and each set has a lock, and shuttle's are far larger than real ones.
+        let locks_bytes = (MEMORY_BYTES / BLOCK_BYTES + 8) * size_of::<shuttle::sync::Mutex<()>>();
+        let bytes = driver.publisher.bytes();
+        assert!(bytes <= MEMORY_BYTES / 32 + locks_bytes, "{bytes} bytes, of which {locks_bytes} may be locks");
     });
 }
