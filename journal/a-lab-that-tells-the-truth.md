@@ -34,3 +34,14 @@ With round trips of 2 to 8 ms on a busy machine, one desktop waited 1.98 s for r
 | `boots` | 7.59, 7.21, 7.12 | 6.92, 7.09, 6.46 | 0.96 | |
 
 In `restart-alike` the slowest desktop's writes fell from 0.98 s to 0.22, once the links were free. Hits are three quarters of what is left.
+
+The same for 539dd903, which also has threads for hits:
+
+| p99 wait, s | 413b4366 | 539dd903 | Ratio of medians | Moved, of what is read |
+|---|--:|--:|--:|--:|
+| `restart-alike` | 2.70, 2.71, 2.71 | 1.39, 1.44, 1.49 | 0.53 | 98% → 1.0% |
+| `rehearsed` | 2.93, 2.85, 3.02 | 2.40, 2.37, 2.42 | 0.82 | 100% → 55% |
+| `cold` | 10.4, 10.1, 10.9 | 10.3, 10.3, 10.3 | 0.99 | 162% → 163% |
+| `boots` | 7.46, 6.30, 7.49 | 3.64, 3.89, 3.49 | 0.49 | |
+
+The threads halve 33 boots on one host, and gain nothing with two desktops on a host. A rehearsal takes 0.3.0 itself to 0.28 of its cold wait, and 539dd903 to 0.23 of that wait.
