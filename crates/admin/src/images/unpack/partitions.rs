@@ -9,6 +9,22 @@ use std::os::unix::fs::FileExt;
 
 /// A GPT has 128 partitions of 128 bytes, unless somebody has asked for more.
 const MOST_GPT_BYTES: u64 = 1 << 20;
+/// Their tables form a chain, which may be a circle.
+const MOST_LOGICAL_PARTITIONS: usize = 256;
+const PROTECTS_GPT: u8 = 0xee;
+
+/// Of an MBR, or of a logical partition's table.
+struct Entry {
+    kind: u8,
+    start: u64,
+    sectors: u64,
+}
+
+impl Entry {
+    fn is_extended(&self) -> bool {
+        matches!(self.kind, 0x05 | 0x0f | 0x85)
+    }
+}
 
 /// Where the last partition ends, or 0 without a table. Tools that shrink an image drop what lies beyond it.
 pub fn end_of_partitions(disk: &File, length: u64) -> io::Result<u64> {
@@ -17,16 +33,20 @@ pub fn end_of_partitions(disk: &File, length: u64) -> io::Result<u64> {
         disk.read_exact_at(&mut read, offset.min(length)).map(|()| read)
     };
     let mbr = read(0, 512)?;
-    let Some([entries @ .., 0x55, 0xaa]) = mbr.get(446..512) else { return Ok(0) };
-    let entries = entries.as_chunks::<16>().0;
-    // A file system's boot sector has that signature too, with code in the table's place.
-    if entries.iter().any(|entry| entry[0] & 0x7f != 0) {
-        return Ok(0);
-    }
-    const PROTECTS_GPT: u8 = 0xee;
-    if entries.iter().all(|entry| entry[4] != PROTECTS_GPT) {
-        let ends = entries.iter().filter(|entry| entry[4] != 0).map(|it| number(&it[8..12]) + number(&it[12..]));
-        return Ok(ends.max().unwrap_or(0) * 512);
+    let mut entries = entries_of(&mbr);
+    if entries.iter().all(|entry| entry.kind != PROTECTS_GPT) {
+        // mformat gives a whole device an entry for itself, which it rounds up to cylinders.
+        let is_fat = [54, 82].iter().any(|&at| mbr.get(at..at + 3) == Some(b"FAT"));
+        entries.retain(|entry| !is_fat || entry.start != 0);
+        let extended = entries.iter().find(|entry| entry.is_extended()).map(|entry| entry.start);
+        let (mut end, mut next) = (end_of_data(&entries), extended);
+        for _ in 0..MOST_LOGICAL_PARTITIONS {
+            let Some((first, table)) = extended.zip(next) else { break };
+            let entries = entries_of(&read(table * 512, 512)?);
+            end = end.max(table + end_of_data(&entries).max(1));
+            next = entries.iter().find(|entry| entry.is_extended()).map(|entry| first + entry.start);
+        }
+        return Ok(end * 512);
     }
     for sector in [512, 4096] {
         let header = read(sector, 88)?;
@@ -42,6 +62,22 @@ pub fn end_of_partitions(disk: &File, length: u64) -> io::Result<u64> {
         }
     }
     Ok(0)
+}
+
+fn entries_of(sector: &[u8]) -> Vec<Entry> {
+    let Some([entries @ .., 0x55, 0xaa]) = sector.get(446..512) else { return Vec::new() };
+    let entries = entries.as_chunks::<16>().0;
+    // A file system's boot sector has that signature too, with code in the table's place.
+    if entries.iter().any(|entry| entry[0] & 0x7f != 0) {
+        return Vec::new();
+    }
+    let used = entries.iter().filter(|entry| entry[4] != 0);
+    used.map(|it| Entry { kind: it[4], start: number(&it[8..12]), sectors: number(&it[12..]) }).collect()
+}
+
+/// An extended partition may end in free space.
+fn end_of_data(entries: &[Entry]) -> u64 {
+    entries.iter().filter(|entry| !entry.is_extended()).map(|entry| entry.start + entry.sectors).max().unwrap_or(0)
 }
 
 fn number(little_endian: &[u8]) -> u64 {
@@ -66,6 +102,32 @@ mod tests {
         assert_eq!(end_of(&[partition, SIGNATURE]), 2 << 20);
         assert_eq!(end_of(&[partition, SIGNATURE, (462, b"Remove disks")]), 0);
         assert_eq!(end_of(&[partition]), 0);
+    }
+
+    fn entry(kind: u8, start: u32, sectors: u32) -> Vec<u8> {
+        [[0; 4], [kind, 0, 0, 0], start.to_le_bytes(), sectors.to_le_bytes()].concat()
+    }
+
+    #[test]
+    fn the_entry_that_mformat_makes_for_a_whole_device_is_no_partition() {
+        let (whole, later) = (entry(0x06, 0, 100), entry(0x06, 20, 80));
+        for name_at in [54, 82] {
+            assert_eq!(end_of(&[(name_at, b"FAT"), (446, &whole), SIGNATURE]), 0);
+            assert_eq!(end_of(&[(name_at, b"FAT"), (446, &later), SIGNATURE]), 100 * 512);
+        }
+        assert_eq!(end_of(&[(446, &whole), SIGNATURE]), 100 * 512, "a hybrid ISO");
+    }
+
+    #[test]
+    fn an_extended_partition_ends_with_its_last_logical_one() {
+        let (extended, logical, link) = (entry(0x05, 10, 1000), entry(0x83, 2, 8), entry(0x05, 10, 990));
+        let signature = |sector: u64| (sector * 512 + 510, SIGNATURE.1);
+        let first = [(446, &extended[..]), SIGNATURE, (10 * 512 + 446, &logical), signature(10)];
+        let linked = [&first[..], &[(10 * 512 + 462, &link)]].concat();
+        let both = [&linked[..], &[(20 * 512 + 446, &logical), signature(20)]].concat();
+        let circle = [&both[..], &[(20 * 512 + 462, &link)]].concat();
+        let ends = [&first[..2], &first, &linked, &both, &circle].map(|parts| end_of(parts) / 512);
+        assert_eq!(ends, [11, 20, 21, 30, 30]);
     }
 
     #[test]
