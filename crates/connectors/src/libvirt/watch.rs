@@ -190,7 +190,13 @@ impl Watcher<'_> {
                 self.end_reservations().await?;
                 anyhow::Ok(if let Some(domain) = domain { Some(self.follow_xml(domain).await?) } else { None })
             };
-            // That may wait for etcd, and a copy of the memory must not. It is begun again after any event.
+            let changed_again = async {
+                sleep(RETRY_PAUSE).await;
+                while files.last_change().is_none_or(|last| Some(last) == change) {
+                    sleep(RETRY_PAUSE).await;
+                }
+            };
+            // That may wait for etcd, and a copy of the memory or an overlay must not. It is begun again after any news.
             let event = tokio::select! {
                 biased;
                 stamp = follow => {
@@ -205,6 +211,7 @@ impl Watcher<'_> {
                     timeout(RETRY_PAUSE, events.next()).await.ok()
                 }
                 event = events.next() => Some(event),
+                () = changed_again => None,
             };
             has_news = event.is_some() || may_have_missed || self.owes_etcd;
             match event {
