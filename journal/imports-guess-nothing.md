@@ -26,6 +26,9 @@ That left a file of pbzip2, pzstd or bgzip that is cut between two streams, and 
 | Take a last stream of full length for a cut | Disks and streams are both multiples of a power of two, so whole files end like that too |
 | **Compare the length with the disk's own partition table** | It needs no option, and covers uncompressed files too. A GPT's backup is not demanded, since tools that shrink images drop it |
 
+Of 38 images that real tools had made, the first version refused four that were whole. mformat gives a whole device an entry for itself, and rounds that up to cylinders.
+A shrunk image had lost the free end of its extended partition. So that entry is left out, and only logical partitions count. An MBR doesn't give its sector size, so a cut in one with sectors of 4 KiB is seldom seen.
+
 A disk without a table can't be told. Its first streams are, byte for byte, the whole file of a shorter disk.
 
 ## Holes

@@ -69,6 +69,9 @@ A restored VM that gets an overlay by `virsh` writes nothing that the holders se
 
 The owner numbers that write only if its epoch has had no other, so it can't undo one of the guest's.
 
+At first the watcher didn't look at libvirt's files while it waited for etcd for another reason, as for a VM that restarts at a poweroff. A host that died 3 s after the overlay came then gave the save back.
+Now a change of those files ends that wait, as an event does.
+
 ## Limits
 
 - libvirt calls no hook when `virsh` adds a disk or an overlay, so the watcher needs up to a second to see it. A host that dies in that second leaves the save usable. `libvirt plug` has no such gap.

@@ -695,6 +695,26 @@ fn a_used_save_stays_refused_if_its_guest_has_got_another_disk() {
 }
 
 #[test]
+fn a_local_disk_uses_the_save_up_while_etcd_is_down() {
+    let cluster = cluster_of_clones();
+    let [libvirt, elsewhere] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS[1..]));
+    libvirt.start();
+    let saved = libvirt.save();
+    libvirt.launch(Some("restore"), &saved).unwrap();
+    libvirt.metadata();
+    let mut qemu = libvirt.connect(DISKS[1]);
+    qemu.read(0, 4096);
+    cluster.kill(Node::Etcd(0)).unwrap();
+    libvirt.put("devices", &format!("{}<disk><source file='/local'/><target dev='vdb'/></disk>", libvirt.devices));
+    libvirt.put("run/libvirt/qemu/vm.xml", "");
+    wait_until("the owner has written", || cluster.metrics(0).sum("blockpool_logged_blocks_total") > 0.0);
+    drop(libvirt);
+    cluster.kill(Node::Host(0)).unwrap();
+    cluster.restart(Node::Etcd(0)).unwrap();
+    assert_refused(elsewhere.launch(Some("restore"), &saved), CHANGED);
+}
+
+#[test]
 fn a_cd_that_is_inserted_again_between_two_looks_gets_its_present_version() {
     let cluster = cluster();
     let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
