@@ -67,11 +67,11 @@ So the aim of 4 is missed on files. That mount remembers no name in a disk's fol
 
 ## Idle guests
 
-Each idle guest's folder was listed every 6 s, which is 0.43 ops a second, and 8.6% of the array for 4,000 guests. A host now lists three folders in 6 s, which comes to 0.8% by calculation.
-A fault of one idle folder alone therefore takes longer to show: 70 s with 33 guests. A hung array or volume shows as soon as before.
+Each idle guest's folder is listed every 6 s, which is 0.43 ops a second, and 8.6% of the array for 4,000 guests. Letting folders take turns, three in 6 s, came to 0.8% by calculation.
+That was built and taken out again. A fault of one folder took up to 70 s to show with 33 guests. But a layered disk's folder is its volume, and the manual promises 11 s for a hung volume (P52).
 
 A host's own 8.6 ops a second, or 5% for 120 hosts, are unchanged. Most of them are the writer's looks for a fence and the listings for `recover`, whose intervals other hosts rely on.
-So the aim of 2% in all is missed.
+So idle hosts and guests still take 14%, and the aim of 2% is missed.
 
 ## Not done
 

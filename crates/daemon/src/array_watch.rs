@@ -2,7 +2,6 @@
 //!
 //! A hang is no error, so it shows only in the age of a request. An idle host has none, and so sends probes: to the
 //! array's marker, and to each volume and folder that has a client here and has not been heard from lately.
-//! Folders are on the marker's mount, and an idle guest needs nothing from its own. So idle folders take turns.
 
 use blockpool_array::Error;
 use blockpool_block::{
@@ -15,8 +14,6 @@ use std::time::Duration;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MARKER_INTERVAL: Duration = Duration::from_secs(3);
 const PART_INTERVAL: Duration = Duration::from_secs(6);
-/// A host probes so many sound folders in each such interval, however many guests it has.
-const FOLDER_PROBES: usize = 3;
 const HUNG_AFTER: Duration = Duration::from_secs(4);
 /// Success doesn't end a part's failure, since a full array can still be read. This much time without another does.
 const FAILURE_LASTS: Duration = Duration::from_secs(10);
@@ -57,8 +54,6 @@ pub struct ArrayWatch {
     /// When and why the last such request failed. Without a session this host writes nothing back to a home volume.
     session_failure: Option<(Time, String)>,
     parts: Map<Part, Target>,
-    /// When each of the last probes of sound folders was sent.
-    folders_probed: Vec<Time>,
     failures: Map<Part, (Time, String)>,
     /// The host's own requests in flight, by tag.
     requests: Map<u64, (Part, Time)>,
@@ -72,12 +67,8 @@ struct Target {
 
 impl Target {
     /// A target has one probe at a time, because each that hangs holds a thread.
-    fn is_due(&self, now: Time) -> bool {
-        self.probing_since.is_none() && now >= self.probe_due
-    }
-
     fn start_probe_if_due(&mut self, now: Time) -> bool {
-        let is_due = self.is_due(now);
+        let is_due = self.probing_since.is_none() && now >= self.probe_due;
         if is_due {
             self.probing_since = Some(now);
         }
@@ -158,24 +149,9 @@ impl ArrayWatch {
         let in_use = if self.probes_parts { in_use() } else { Vec::new() };
         let in_use: Map<Part, Probe> = in_use.into_iter().filter_map(|probe| Some((probe.part()?, probe))).collect();
         self.parts.retain(|part, target| target.probing_since.is_some() || in_use.contains_key(part));
-        let mut folders = Vec::new();
         for (part, probe) in in_use {
             let new = || Target { probe_due: now + PART_INTERVAL, probing_since: None };
-            let is_failing = self.failures.contains_key(&part);
-            let target = self.parts.entry(part).or_insert_with(new);
-            match probe {
-                Probe::Folder(disk) if !is_failing => {
-                    folders.extend(target.is_due(now).then_some((target.probe_due, disk)))
-                }
-                _ => probes.extend(target.start_probe_if_due(now).then_some(probe)),
-            }
-        }
-        self.folders_probed.retain(|at| now.since(*at) < PART_INTERVAL);
-        folders.sort();
-        for (_, disk) in folders.into_iter().take(FOLDER_PROBES - self.folders_probed.len()) {
-            self.parts.entry(Part::Folder(disk)).or_default().probing_since = Some(now);
-            self.folders_probed.push(now);
-            probes.push(Probe::Folder(disk));
+            probes.extend(self.parts.entry(part).or_insert_with(new).start_probe_if_due(now).then_some(probe));
         }
         probes
     }
@@ -245,15 +221,15 @@ mod tests {
 
     const STEP: Duration = Duration::from_millis(100);
 
-    /// Runs an idle host with one client. From `onset` on, `hanging` is not answered. Gives the time until that shows.
+    /// Runs an idle host with 33 clients. From `onset` on, `hanging` is not answered. Gives the time until that shows.
     fn time_to_notice(hanging: &Probe, onset: Time) -> Duration {
         let (mut watch, mut now, mut unanswered) = (ArrayWatch::new(true), Time::default(), 0);
         while watch.health(now) == ArrayHealth::default() {
             now = now + STEP;
             assert!(now.since(onset) < Duration::from_secs(60), "it goes unnoticed");
-            for probe in watch
-                .poll_probes(now, || vec![Probe::Volume(volume()), Probe::Volume(volume()), Probe::Folder(DiskId(1))])
-            {
+            let folders = (1..=33).map(|id| Probe::Folder(DiskId(id)));
+            let in_use = || folders.chain([Probe::Volume(volume()), Probe::Volume(volume())]).collect();
+            for probe in watch.poll_probes(now, in_use) {
                 match probe == *hanging && now >= onset {
                     true => unanswered += 1,
                     false => watch.handle_probed(now, &probe, &Probed::Volume(Ok(()))),
@@ -270,29 +246,11 @@ mod tests {
 
     #[test]
     fn an_idle_host_notices_a_hang_within_11_seconds_whenever_it_begins() {
-        for hanging in [Probe::Marker, Probe::Volume(volume()), Probe::Folder(DiskId(1))] {
+        for hanging in [Probe::Marker, Probe::Volume(volume()), Probe::Folder(DiskId(1)), Probe::Folder(DiskId(33))] {
             for steps in 0..150 {
                 assert!(time_to_notice(&hanging, Time::default() + STEP * steps) <= Duration::from_secs(11));
             }
         }
-    }
-
-    #[test]
-    fn idle_folders_take_turns_and_a_failing_one_stays_in_sight() {
-        let (mut watch, mut now, mut probed) = (ArrayWatch::new(true), Time::default(), Vec::new());
-        let failing = DiskId(7);
-        while now.since(Time::default()) < Duration::from_secs(120) {
-            now = now + STEP;
-            for probe in watch.poll_probes(now, || (0..33).map(|id| Probe::Folder(DiskId(id))).collect()) {
-                let fails = probe == Probe::Folder(failing);
-                let result = if fails { Err(FolderError::Missing) } else { Ok(FolderReply::Done) };
-                watch.handle_probed(now, &probe, &Probed::Folder(result));
-                probed.extend(if let Probe::Folder(disk) = probe { Some(disk) } else { None });
-            }
-            assert_eq!(watch.health(now).folders.contains_key(&failing), probed.contains(&failing));
-        }
-        assert!((0..33).all(|id| probed.contains(&DiskId(id))));
-        assert!(probed.iter().filter(|disk| **disk != failing).count() <= 60);
     }
 
     #[test]
