@@ -15,7 +15,8 @@ pub struct Host {
     pub memory_bytes: u64,
     /// A local folder, best in memory, whose files outlive the daemon. Writer processes list their writes there.
     pub run_directory: PathBuf,
-    /// For volumes as files, the running program is started again with these, and must then call [`serve_writes`].
+    /// For volumes as files, the running program is started again with these, and must then call
+    /// [`crate::serve_writes`].
     pub writer_arguments: Vec<String>,
 }
 
