@@ -65,7 +65,7 @@ pub struct Hardware {
     pub still_share: f64,
     /// The slowest machine's processor takes this many times as long as the fastest one's.
     pub slowest: f64,
-    /// Each machine has a [`Burden`].
+    /// Each machine has a [`Burden`](super::burden::Burden).
     pub is_uneven: bool,
 }
 
