@@ -214,6 +214,17 @@ fn a_host_pulls_nothing_in_the_pauses_of_a_boot() {
 }
 
 #[test]
+fn a_guest_that_reads_the_end_of_its_boot_again_and_again_holds_no_pull_up() {
+    let (mut cluster, boot) = with_two_boots(1 << 15);
+    cluster.boot(0, 1, &boot);
+    for _ in 0..10 {
+        cluster.boot(0, 1, &boot[boot.len() - 20..][..1]);
+        cluster.list(&[0, 2], &[], 5 * SECOND);
+    }
+    cluster.assert_on_all_hosts(2, &boot);
+}
+
+#[test]
 fn lost_messages_an_outage_and_an_image_that_cannot_be_read_only_postpone_the_others() {
     let (mut cluster, boot) = with_two_boots(1 << 14);
     cluster.bed.array.content =
