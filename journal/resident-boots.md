@@ -78,6 +78,15 @@ It costs a round trip that the lead hides, and an idle host has made it for ever
 With this rule, three seeds of a later build went from 3.26, 3.49 and 3.69 to 3.03, 3.41 and 3.39, and the narrow `storm-second` stayed at 2.40.
 If all round trips are long, a host still fetches only 2 MiB in each. One real cold run with 0.5 to 80 ms waited 96 s against 64 before, in unlike conditions. That was not isolated.
 
+**The window doesn't grow with the round trip.** Restarts on long paths waited about as long as before it, probably because each guest's writes slow down as much.
+`trials/resident-boots-window.patch` adds what the path has carried in its least round trip. In virtual time that more than doubles an idle host's pull at 40 ms, but it shortened no real wait, and was left out.
+
+| Real, once each on an overloaded machine: `storm-head --hosts 4 --vary --start restart`, 1,000 MB/s | 413b4366 | 2 MiB | Growing |
+|---|--:|--:|--:|
+| 5 ms, 24 desktops, `--sample 24` | 5.74 | 5.91 | |
+| 20 ms, the same | 8.07 | 7.88 | |
+| 20 ms, 48 desktops, `--sample 32` | 7.91 | 6.31 | 6.90 |
+
 **Pages are shuffled by their keys.** Every n-th page of the trace would be more even, but each new boot shifts the trace, and all hosts would fetch another part.
 
 **Images without clones come last.** Otherwise each old version would take an equal share from those that boot.
@@ -88,6 +97,7 @@ If all round trips are long, a host still fetches only 2 MiB in each. One real c
 |---|---|---|
 | Streaming needs no room of its own beside residents | The lead shrank to about an eighth, and `storm-second` got slower: 1.39 to 1.66. A longer lead alone was evicted before its use: 3.06 | Residents count as the copies' proven blocks, so probation keeps its size: 1.30 |
 | A host is idle 2 s after its last read | Debian's boot has longer pauses. After a restart with no notice, hosts moved 4,219 MiB in place of 2,322, and the wait rose from 1.73 to 2.20 (real) | A read along a trace puts pulling off for 10 s: 2,312 MiB and 1.70 |
+| Any read that is on a trace is part of a boot | A guest that read one of its boot's last blocks every 5 s kept its host from pulling for good | Only a read that gets further along the trace counts |
 | Any saved trace is worth pulling | A short scan evicted a popular boot, and a guest's twelve reads made all hosts load a whole trace | Only traces that are long and out of order, and only once a 64th has changed |
 
 The prototype, `trials/resident-boots-prototype.patch` against 413b4366, also tried these:
