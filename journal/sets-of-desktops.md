@@ -30,6 +30,17 @@ The array alone would need no step in `recover`, but its notices have no compare
 **A set grows back over its old names.** The rule for reused names (R33) would ask for `--reuse-name` at each such resize, and that would soon be typed by habit. So the command asks every host for readers, as the Proxmox plug-in does.
 The option is needed only while a host is silent. That is one question for each name and host, which has not been timed on many hosts.
 
+## Two commands on one set
+
+At first a command only looked at its end whether the set had changed. With 600 desktops, a rollback during a push succeeded, and the push then took 472 of them to the bad image.
+A push during a growth left 472 on the old image, and a delete during a growth left 469 disks in no set.
+
+A lock on the set would make a rollback wait for the push that it is to undo, and would need a lease for commands that are killed. So there is none.
+A push asks before each desktop whether the set still has its image. A push or a growth that finds another image at its end takes the desktops there itself.
+A delete or a shrink looks for new desktops before it lowers the count. One that is made between that look and the change is still left in no set.
+
+A delete also asks the guard about all desktops before it deletes the first. A persistent set always needs `--force`, so a slip of the name used to delete every desktop that was off, and then fail on those that ran.
+
 ## With 4,000 desktops
 
 `blockpool-lab up` with four hosts and the stand-in array (5 ms, 20,000 ops a second), a development build, no desktop running, and 32 cores at a load of 70 to 120. So these are upper bounds.

@@ -1,9 +1,9 @@
 //! `desktops push` and `rollback`: the set gets the image, and then each desktop that resets does.
 
 use crate::desktops::list::{SetRow, row};
-use crate::desktops::set::{Catalog, Run, Slot};
+use crate::desktops::set::{Catalog, Run, Slot, image_is_gone, overtaken};
 use crate::{Force, Operator, Selection, notice};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use blockpool_block::Image;
 use blockpool_cluster::etcd::{DesktopSet, Desktops};
 
@@ -38,15 +38,32 @@ impl Operator {
         if run == Run::Dry {
             return Ok(());
         }
-        let set = self.save_set(name, Some(set), Some(after)).await?;
-        let resetting = members.iter().filter(|slot| !slot.is_persistent(&after)).filter_map(Slot::disk);
-        let selection = Selection::Desktops(resetting.cloned().collect());
-        self.reset_disks(&selection, Some(&image.volume.name), Force::No).await?;
-        self.ensure_not_overtaken(&set).await?;
-        let SetRow { disks, at_shutdown, kept, behind, .. } = row(name, &after, &self.catalog().await?);
+        self.save_set(name, Some(set), Some(after)).await?;
+        let now = self.follow_image(name).await?;
+        ensure!(now.image == after.image, overtaken(name));
+        let SetRow { disks, at_shutdown, kept, behind, .. } = row(name, &now, &self.catalog().await?);
         let (done, all) = (disks.len() - at_shutdown - kept - behind, disks.len());
-        notice(&format!("{name}: {done} of {all} are on {}, and {at_shutdown} follow at shutdown", image.volume));
+        let rest =
+            if behind > 0 { format!("; {behind} are behind, so see `blockpool desktops list`") } else { "".into() };
+        notice(&format!("{name}: {done} of {all} are on {}, and {at_shutdown} follow at shutdown{rest}", image.volume));
         Ok(())
+    }
+
+    /// Takes the desktops that reset to the image that their set has, and gives the set as it is then.
+    ///
+    /// A later command may have passed a desktop that this one had yet to change. So it goes on until the set is at rest.
+    pub(super) async fn follow_image(&self, name: &str) -> Result<Desktops> {
+        loop {
+            let (set, desktops, catalog) = self.existing_set(name).await?;
+            let image = catalog.image(desktops.image).with_context(|| image_is_gone(name))?;
+            let members = catalog.members(name, desktops.count);
+            let resetting = members.iter().filter(|slot| !slot.is_persistent(&desktops)).filter_map(Slot::disk);
+            let selection = Selection::Desktops { set: name.into(), disks: resetting.cloned().collect() };
+            let outcome = self.reset_disks(&selection, Some(&image.volume.name), Force::No).await;
+            if self.etcd.desktop_set(name).await? == Some(set) {
+                return outcome.map(|()| desktops);
+            }
+        }
     }
 
     /// Desktops work without it, so whatever fails here is only a warning.
@@ -56,7 +73,7 @@ impl Operator {
             if run == Run::Real {
                 self.prepare_for_clones(image).await;
             }
-            anyhow::ensure!(
+            ensure!(
                 self.has_boot(image).await?,
                 "it has no boot trace; run `blockpool image rehearse {name}` on a host before they start"
             );

@@ -3,7 +3,9 @@
 //! The count is raised before a disk is made, and lowered after the disks are gone. So an interrupted command leaves no
 //! disk outside its set.
 
-use crate::desktops::set::{Catalog, Run, Slot, check_count, check_set_name, disk_name, no_such_set};
+use crate::desktops::set::{
+    Catalog, Run, Slot, check_count, check_set_name, disk_name, image_is_gone, no_such_set, overtaken,
+};
 use crate::disks::discard::Guard;
 use crate::{CloneSource, Force, Layout, Operator, first_failure, notice, some_of};
 use anyhow::{Context, Result, bail, ensure};
@@ -49,8 +51,7 @@ impl Operator {
         let (old, before, catalog) = self.existing_set(name).await?;
         let (after, missing) = (Desktops { count, ..before }, missing(name, before.count, count, &catalog)?);
         let surplus = Vec::from_iter(catalog.members(name, before.count).into_iter().filter(|it| it.number > count));
-        let gone =
-            || format!("the image of the set {name} has been deleted; choose one with `blockpool desktops push`");
+        let gone = || image_is_gone(name);
         let image = (!missing.is_empty()).then(|| catalog.image(before.image).with_context(gone)).transpose()?;
         notice(&match image {
             Some(image) if surplus.is_empty() => format!("{name} gets {} on {}", describe(&missing), image.volume),
@@ -60,11 +61,12 @@ impl Operator {
             None if surplus.is_empty() => format!("{name} has its {count} desktops already"),
             None => format!("{name} loses {}", lost(&surplus)),
         });
-        ensure_is_meant(&surplus, &before, force)?;
+        self.ensure_may_go(&surplus, &before, force).await?;
         if run == Run::Dry {
             return Ok(());
         }
         self.delete_slots(&surplus, force).await?;
+        self.ensure_none_above(name, count, before.count).await?;
         let set = self.save_set(name, Some(&old), Some(after)).await?;
         let Some(image) = image else { return Ok(()) };
         self.fill(&set, &after, &missing, image, &catalog).await
@@ -77,24 +79,47 @@ impl Operator {
         match &old.desktops {
             Some(before) => {
                 notice(&format!("{name} goes, with {}", lost(&members)));
-                ensure_is_meant(&members, before, force)?;
+                self.ensure_may_go(&members, before, force).await?;
             }
             None => notice(&format!("{name} has been deleted already")),
         }
         if run == Run::Real {
             self.delete_slots(&members, force).await?;
+            self.ensure_none_above(name, 0, old.desktops.map_or(0, |it| it.count)).await?;
             self.save_set(name, Some(&old), None).await?;
         }
         Ok(())
+    }
+
+    /// Refuses before any disk is deleted, since the set that was named by mistake is one whose desktops are in use.
+    async fn ensure_may_go(&self, doomed: &[Slot<'_>], set: &Desktops, force: Force) -> Result<()> {
+        ensure_is_meant(doomed, set, force)?;
+        if doomed.is_empty() {
+            return Ok(());
+        }
+        let disks = Vec::from_iter(doomed.iter().filter_map(Slot::disk));
+        let guard = self.guard_of(doomed, force).await?;
+        self.ensure_may_delete(&disks, &guard).await.context("nothing is deleted")
+    }
+
+    /// Another command may have been making desktops meanwhile, and a lower count would leave those in no set.
+    async fn ensure_none_above(&self, name: &str, count: u32, before: u32) -> Result<()> {
+        let catalog = self.catalog().await?;
+        ensure!(catalog.members(name, before).iter().all(|slot| slot.number <= count), overtaken(name));
+        Ok(())
+    }
+
+    async fn guard_of(&self, slots: &[Slot<'_>], force: Force) -> Result<Guard<'_>> {
+        self.array.probe().await?;
+        let ids = slots.iter().map(|slot| DiskId(slot.name.named.identity().0)).collect();
+        Ok(Guard::for_deleting(self, force, &ids).await?.of_desktops())
     }
 
     async fn delete_slots(&self, slots: &[Slot<'_>], force: Force) -> Result<()> {
         if slots.is_empty() {
             return Ok(());
         }
-        self.array.probe().await?;
-        let ids = slots.iter().map(|slot| DiskId(slot.name.named.identity().0)).collect();
-        let guard = Guard::for_deleting(self, force, &ids).await?.of_desktops();
+        let guard = self.guard_of(slots, force).await?;
         self.delete_found(slots.iter().map(|slot| slot.name.clone()).collect(), &guard).await
     }
 
@@ -128,6 +153,12 @@ impl Operator {
             true => self.clone_disks(&clones, Layout::Layered, CloneSource::Checked).await?,
             false => self.clone_with_auto_reset(&clones).await?,
         }
+        // A push meanwhile has found only the desktops that were whole by then.
+        if self.image_of_set(&set.name).await?.is_some_and(|now| now != image.id) {
+            let now = self.follow_image(&set.name).await?;
+            ensure!(now.count == desktops.count && !now.is_persistent && !desktops.is_persistent, overtaken(&set.name));
+            return Ok(());
+        }
         self.ensure_not_overtaken(set).await
     }
 }
@@ -146,7 +177,6 @@ fn missing(set: &str, before: u32, after: u32, catalog: &Catalog) -> Result<Vec<
     Ok((1..=after).filter(|number| !whole.contains(number)).map(|number| disk_name(set, number)).collect())
 }
 
-/// Refuses before any disk is deleted, since the set that was named by mistake is one whose desktops are in use.
 fn ensure_is_meant(doomed: &[Slot], set: &Desktops, force: Force) -> Result<()> {
     let names = |is_meant: &dyn Fn(&Slot) -> bool| {
         Vec::from_iter(doomed.iter().filter(|it| is_meant(it)).map(|it| &it.name.name))

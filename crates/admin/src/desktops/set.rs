@@ -114,6 +114,10 @@ pub(super) fn no_such_set(name: &str) -> String {
     format!("there is no set of desktops named {name:?}; see `blockpool desktops list`")
 }
 
+pub(super) fn image_is_gone(name: &str) -> String {
+    format!("the image of the set {name} has been deleted; choose one with `blockpool desktops push`")
+}
+
 impl Operator {
     pub(super) async fn catalog(&self) -> Result<Catalog> {
         let (names, witnesses) = tokio::try_join!(self.etcd.names(), self.etcd.witnesses())?;
@@ -151,14 +155,13 @@ impl Operator {
         Ok(new)
     }
 
-    /// For a command's end. Two commands that overlap may each have had its way with some of the disks.
     pub(super) async fn ensure_not_overtaken(&self, set: &DesktopSet) -> Result<()> {
         ensure!(self.etcd.desktop_set(&set.name).await?.as_ref() == Some(set), overtaken(&set.name));
         Ok(())
     }
 }
 
-fn overtaken(name: &str) -> String {
+pub(super) fn overtaken(name: &str) -> String {
     format!(
         "another command has changed the set {name} meanwhile; see `blockpool desktops list`, and repeat the one you mean"
     )

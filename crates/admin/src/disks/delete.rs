@@ -38,6 +38,22 @@ impl Operator {
         self.delete_found(found, &Guard::for_deleting(self, force, &ids).await?).await
     }
 
+    /// Only asks the guard, and changes nothing. A delete asks it again.
+    pub(crate) async fn ensure_may_delete(&self, disks: &[&DiskRecord], guard: &Guard<'_>) -> Result<()> {
+        let bar = self.disk_bar("checking", disks.len());
+        let ask = async |disk: &DiskRecord| {
+            let heads = &self.heads_of(disk.id).await?;
+            if heads.newest().is_some_and(|head| head.tenure != Tenure::Deleted) {
+                may_discard(Loss::Disk { guard, disk, heads }).await?;
+            }
+            anyhow::Ok(())
+        };
+        let questions = stream::iter(Vec::from_iter(disks.iter().copied().map(ask))).buffered(DISKS_AT_ONCE);
+        let answers = questions.inspect(|_| bar.inc(1)).collect().await;
+        bar.finish_and_clear();
+        first_failure(answers)
+    }
+
     pub(crate) async fn delete_found(&self, found: Vec<Name>, guard: &Guard<'_>) -> Result<()> {
         let bar = self.disk_bar("deleting", found.len());
         let deletes = Vec::from_iter(found.into_iter().map(|name| self.delete_name(name, guard)));

@@ -17,8 +17,11 @@ pub enum Selection {
     Named(Vec<String>),
     /// The layered disks that rest on this image, or will once their VMs have shut down.
     ClonesOf(String),
-    /// Those of a set's disks that have auto-reset, and are not yet on the image.
-    Desktops(Vec<DiskRecord>),
+    /// Those of a set's disks that have auto-reset, and are not yet on the image, for as long as the set has that image.
+    Desktops {
+        set: String,
+        disks: Vec<DiskRecord>,
+    },
 }
 
 /// What is to become of one disk.
@@ -50,14 +53,14 @@ impl Operator {
         let has_arrived = |disk: &DiskRecord| {
             disk.next_origin.is_none() && disk.origin.as_ref().map(|it| it.id) == image.as_ref().map(|it| it.id)
         };
-        let is_of_set = matches!(selection, Selection::Desktops(_));
+        let is_of_set = matches!(selection, Selection::Desktops { .. });
         disks.retain(|disk| !(is_of_set && has_arrived(disk)));
         let guard = &Guard::new(self, force).await?;
         let reset = async |disk: &DiskRecord| {
             let first = &FirstLook::default();
             let ask = async |head: &Head| match selection {
                 Selection::Named(_) => may_discard(Loss::Content { guard, disk, head, first }).await,
-                Selection::ClonesOf(_) | Selection::Desktops(_) => {
+                Selection::ClonesOf(_) | Selection::Desktops { .. } => {
                     may_discard(Loss::ContentOfClone { guard, disk, head, first, to }).await
                 }
             };
@@ -72,7 +75,11 @@ impl Operator {
             // The record that selected the disk may have been behind its folder.
             let judge_if_selected = async |head: &Head, record: &DiskRecord| {
                 let is_selected = match selection {
-                    Selection::Desktops(_) => has_auto_reset(head, record) && !has_arrived(record),
+                    Selection::Desktops { set, .. } => {
+                        has_auto_reset(head, record)
+                            && !has_arrived(record)
+                            && self.image_of_set(set).await? == image.as_ref().map(|it| it.id)
+                    }
                     _ => parent
                         .is_none_or(|parent| record.origin.iter().chain(&record.next_origin).any(|it| it.id == parent)),
                 };
@@ -150,12 +157,17 @@ impl Operator {
         Ok(self.reset(&disk, None, judge).await? == Reset::Now)
     }
 
+    /// None if it has been deleted.
+    pub(crate) async fn image_of_set(&self, name: &str) -> Result<Option<ImageId>> {
+        Ok(self.etcd.desktop_set(name).await?.and_then(|set| set.desktops).map(|desktops| desktops.image))
+    }
+
     /// The disks that may be meant, and the image that they must be clones of.
     async fn selected(&self, selection: &Selection) -> Result<(Vec<DiskRecord>, Option<ImageId>)> {
         let image = match selection {
             Selection::Named(names) if names.is_empty() => bail!("name the disks to reset"),
             Selection::Named(names) => return Ok((self.disks_named(names).await?, None)),
-            Selection::Desktops(disks) => return Ok((disks.clone(), None)),
+            Selection::Desktops { disks, .. } => return Ok((disks.clone(), None)),
             Selection::ClonesOf(image) => self.image(image).await?,
         };
         let mut disks = self.etcd.disks().await?;

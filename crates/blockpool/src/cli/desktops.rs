@@ -98,7 +98,7 @@ pub struct DryRun {
 #[derive(Args)]
 pub struct Forced {
     /// Delete persistent desktops too, and as `disk delete --force` does, those that are attached, saved or have
-    /// snapshots. One that is in use is still refused, and the others are deleted
+    /// snapshots. If one is in use, nothing is deleted
     // Gains a way to remove users' own desktops. Off, since their data can't be made again. Use it once they are backed
     // up or not wanted (journal/sets-of-desktops.md).
     #[arg(long)]

@@ -1,6 +1,8 @@
 //! Sets of desktops, as an administrator runs them. `guide/desktops.rs` has libvirt's part.
 
-use crate::harness::{Cluster, assert_same, random_bytes, wait_until};
+use crate::harness::{Cluster, Held, assert_same, random_bytes, wait_until};
+use crate::releasing::on_host;
+use blockpool_lab::abilities::Ability;
 use blockpool_lab::cluster::{Backend, Node};
 use serde_json::{Value, json};
 
@@ -141,4 +143,52 @@ fn sets_and_their_rollbacks_outlive_etcd() {
     assert_holds(&cluster, "sales.eu-0002", &old);
     cluster.ok("desktops delete own --force");
     cluster.ok("image delete new");
+}
+
+#[test]
+fn the_last_command_on_a_set_has_its_way() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let (cluster, [old, new]) = site(Backend::Mount);
+    // A change that is held locks its folder in the operator's mount.
+    let on_host = |words| on_host(&cluster, words);
+    let held_at_disk = |command| Held::when(&cluster, command, |change| change.contains("_blockpool-disks"));
+    cluster.ok("desktops create sales --image old --count 1");
+
+    let push = Held::when(&cluster, "desktops push sales --image new", |change| change.contains("-resetting-"));
+    on_host("desktops rollback sales");
+    assert_says(push.resume().finish().stderr, "another command");
+    assert_holds(&cluster, "sales-0001", &old);
+
+    let growth = held_at_disk("desktops resize sales --count 2");
+    on_host("desktops push sales --image new");
+    growth.resume().succeeds();
+    assert_holds(&cluster, "sales-0002", &new);
+
+    cluster.ok("disk delete sales-0002");
+    let delete = held_at_disk("desktops delete sales");
+    on_host("desktops resize sales --count 2");
+    assert_says(delete.resume().finish().stderr, "another command");
+    cluster.ok("desktops delete sales");
+    assert_eq!(cluster.ok("disk list --json").trim(), "[]");
+}
+
+#[test]
+fn a_set_loses_no_desktop_if_one_must_stay_and_a_dry_run_says_so() {
+    let (cluster, _) = site(Backend::Files);
+    cluster.ok("desktops create sales --image old --count 2");
+    cluster.ok("desktops create own --image old --count 2 --persistent");
+    cluster.ok("disk snapshot sales-0002 monday");
+    let (_running, before) = (cluster.start_guest(0, "own-0002"), sets(&cluster));
+    for (command, refusal) in [
+        ("delete sales", "has snapshots"),
+        ("resize sales --count 0", "has snapshots"),
+        ("delete own --force", "in use"),
+    ] {
+        for option in ["--dry-run", ""] {
+            assert_says(cluster.fails(format!("desktops {command} {option}").trim()), refusal);
+        }
+    }
+    assert_eq!(sets(&cluster), before);
 }

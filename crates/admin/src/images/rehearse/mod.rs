@@ -80,7 +80,8 @@ impl Operator {
         if let Some(firmware) = rehearsal.firmware {
             return Ok(firmware);
         }
-        let tables = self.array.read(&image.volume, 0, TABLES_BYTES.next_multiple_of(BLOCK_BYTES)).await?;
+        let length = (TABLES_BYTES.next_multiple_of(BLOCK_BYTES) as u64).min(image.volume.size_bytes);
+        let tables = self.array.read(&image.volume, 0, length as usize).await?;
         // Those may give a kernel.
         let with_arguments = (!rehearsal.hardware.qemu_arguments.is_empty()).then_some(Firmware::Bios);
         Firmware::of(&tables).or(with_arguments).with_context(|| {
