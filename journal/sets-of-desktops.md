@@ -58,7 +58,15 @@ A delete also asks the guard about all desktops before it deletes the first. A p
 | `df` | 4.6 |
 
 A forecast comes from the heads that etcd has witnessed, which is one read. It can be wrong about a disk whose head is newer, or that a saved VM only reads. The guard judges each disk again, and a push ends by saying where the set stands.
-A push is the reset of 0.3.0, 64 disks at a time. What bounds it was not examined.
+A push is the reset of 0.3.0, 64 disks at a time. Each is a chain of requests, and one alone took 0.5 to 0.7 s at a load of 65, so that chain bounds a push first.
+Four pushes at once, to sets of 500, show what more at a time would give. Each row is one run. The time of processors is from `/proc`, in ms for each desktop.
+
+| At a time | Desktops a second | etcd | The stand-in array | The hosts | The command |
+|--:|--:|--:|--:|--:|--:|
+| 64 | 85 | 13 | 6 | 9 | 3 |
+| 256 | 154 | 11 | 6 | 7 | 4 |
+
+4,000 in 15 s would be 267 a second, and three cores of etcd. So that probably needs fewer requests for each reset too. These runs are from before a push asked for the set at each desktop, which is one more read.
 
 ## The rehearsal's clone is no disk
 
