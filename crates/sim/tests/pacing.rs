@@ -79,6 +79,14 @@ fn writes_are_logged_within_ten_seconds_on_uneven_paths() {
 }
 
 #[test]
+fn writes_are_logged_within_ten_seconds_if_the_arrays_machine_stands_still_now_and_then() {
+    for site in ["--hosts 3 --writers 4", "--hosts 10 --writers 10"] {
+        let figures = burst(&format!("{STEADY_WRITERS} --path stalling {site}"));
+        assert!(figures.worst_unlogged_seconds < 10.0 && figures.longest_write_seconds < 0.1, "{site}: {figures:?}");
+    }
+}
+
+#[test]
 fn a_lone_heavy_writer_is_logged_within_ten_seconds_on_a_jittery_path() {
     let figures = burst(&format!("{STEADY_WRITERS} --path jittery --hosts 3 --writers 1"));
     assert!(figures.worst_unlogged_seconds < 11.0 && figures.oldest_unlogged_seconds < 9.0, "{figures:?}");

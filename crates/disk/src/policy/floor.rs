@@ -4,9 +4,10 @@
 //! it delays *every* answer to *every* host. So hosts tell each other how far their quickest answers have risen lately.
 //! While all have risen, the floor is off. A queue then drains, and a longer path soon counts as usual.
 //!
-//! The floor is a window, sized by the usual latency, so it can make only a short queue. Each queue cuts it. If the latency
-//! is then near the array's idle one, the array is simply full. The pacer's own window is right for that, so the floor stays
-//! below it. Otherwise the floor grows back, later after each queue that soon follows another.
+//! The floor is a window, sized by the usual latency, so it can make only a short queue. An array that stands still for a
+//! moment looks the same, so the floor tries once more, and is cut only if the queue comes back. If the latency is then near
+//! the array's idle one, the array may simply be full. The pacer's own window is right for that, so the floor stays below it
+//! until the host is late. Otherwise the floor grows back, later after each cut that soon follows another.
 //! See journal/a-floor-for-logging.md and journal/the-floor-on-a-full-array.md.
 
 use crate::interface::message::Rises;
@@ -15,6 +16,8 @@ use std::collections::VecDeque;
 
 /// A rise is measured against this many ticks. So a path that becomes longer turns the floor off for that long.
 const USUAL_TICKS: usize = 15;
+/// A queue that the floor has made is back within this many ticks of the floor's return.
+const RETRY_TICKS: usize = 10;
 /// The pacer keeps a queue this short on purpose.
 const HARMLESS_RISE_SECONDS: f64 = 0.002;
 /// A rise may be jitter up to this share of the way from the quickest answer to the mean. More would hide real queues.
@@ -49,6 +52,7 @@ pub(crate) struct Pace {
     pub idle_seconds: Option<f64>,
     /// Without the floor.
     pub window: f64,
+    pub is_late: bool,
 }
 
 /// This host's latencies in one tick.
@@ -74,6 +78,8 @@ pub(crate) struct Floor {
     since_cut_seconds: f64,
     growing_seconds: f64,
     unconfirmed: Option<Cut>,
+    /// The last queue has ended, and until this tick the floor tries the same share again.
+    retry_until: usize,
 }
 
 /// It stands unless the latency has stayed high by the time that the usual one is measured wholly after its queue began.
@@ -88,6 +94,8 @@ struct Cut {
 struct Queue {
     mean_seconds: f64,
     floors_window: f64,
+    /// Otherwise the pacer's own window was the larger, and the floor has had no part in it.
+    was_binding: bool,
     tick: usize,
 }
 
@@ -105,6 +113,7 @@ impl Default for Floor {
             since_cut_seconds: f64::INFINITY,
             growing_seconds: 0.0,
             unconfirmed: None,
+            retry_until: 0,
             ticks: 0,
         }
     }
@@ -148,12 +157,21 @@ impl Floor {
         let floors_window = self.window(mean_seconds);
         self.ticks += 1;
         if is_queued {
-            self.queue.get_or_insert(Queue { mean_seconds, floors_window, tick: self.ticks });
+            self.queue.get_or_insert(Queue {
+                mean_seconds,
+                floors_window,
+                was_binding: floors_window > pace.window,
+                tick: self.ticks,
+            });
             return None;
         }
         self.since_cut_seconds += TICK.as_secs_f64();
         let mut fitting = None;
-        match self.queue.take().filter(|queue| queue.floors_window > 0.0 && self.unconfirmed.is_none()) {
+        match self.queue.take().filter(|queue| queue.was_binding && self.unconfirmed.is_none()) {
+            Some(queue) if queue.tick > self.retry_until => {
+                self.retry_until = self.ticks + RETRY_TICKS;
+                self.greatest_window = self.greatest_window.max(queue.floors_window);
+            }
             Some(queue) => {
                 let fitted = (usual_seconds / queue.mean_seconds).min(1.0);
                 fitting = is_near_idle.then_some(queue.floors_window * fitted);
@@ -161,6 +179,11 @@ impl Floor {
                     queue,
                     if is_near_idle { SHARE_ON_FULL_ARRAY * fitted } else { SHARE_ON_LONG_PATH * fitted.sqrt() },
                 );
+            }
+            None if self.ticks <= self.retry_until => {}
+            None if pace.is_late && self.since_cut_seconds > self.wait_seconds => {
+                self.share = self.share.max(pace.window / (needed_ops_per_second * usual_seconds)).min(1.0);
+                self.grow(true);
             }
             None => self.grow(floors_window > pace.window || !is_near_idle),
         }
@@ -224,7 +247,13 @@ mod tests {
         for _ in 0..ticks {
             floor.learn(seconds);
             let idle_seconds = Some(IDLE_SECONDS);
-            floor.tick(Pace { needed_ops_per_second: NEED, mean_seconds: seconds, idle_seconds, window });
+            floor.tick(Pace {
+                needed_ops_per_second: NEED,
+                mean_seconds: seconds,
+                idle_seconds,
+                window,
+                is_late: false,
+            });
         }
         (floor.window(seconds) / seconds).round()
     }
@@ -239,16 +268,24 @@ mod tests {
         floor
     }
 
-    #[test]
-    fn a_queue_turns_the_floor_off_and_leaves_it_lower() {
+    /// One queue has come and gone, so the next one counts.
+    fn on_its_second_try() -> Floor {
         let mut floor = at_its_need();
+        assert_eq!(answer_for(&mut floor, Rises::TICKS, 0.01), 0.0);
+        assert_eq!(answer_for(&mut floor, 2, IDLE_SECONDS), NEED);
+        floor
+    }
+
+    #[test]
+    fn a_queue_turns_the_floor_off_and_leaves_it_lower_if_it_comes_back() {
+        let mut floor = on_its_second_try();
         assert_eq!(answer_for(&mut floor, Rises::TICKS, 0.01), 0.0);
         assert!((0.1 * NEED..0.11 * NEED).contains(&answer_for(&mut floor, 2, IDLE_SECONDS)));
     }
 
     #[test]
     fn on_a_full_array_it_grows_back_only_if_the_pacer_falls_below_it() {
-        let mut floor = at_its_need();
+        let mut floor = on_its_second_try();
         answer_for(&mut floor, Rises::TICKS, 0.01);
         assert_eq!(answer_beside(&mut floor, 2.0, 600, IDLE_SECONDS), 0.1 * NEED);
         assert_eq!(answer_beside(&mut floor, 0.1, 50, IDLE_SECONDS), NEED);
@@ -261,11 +298,32 @@ mod tests {
 
     #[test]
     fn a_cut_is_undone_if_the_latency_stays_high() {
-        let mut floor = at_its_need();
+        let mut floor = on_its_second_try();
         answer_for(&mut floor, Rises::TICKS, 0.04);
         assert!(answer_for(&mut floor, 1, IDLE_SECONDS) < 0.1 * NEED);
         answer_for(&mut floor, 2 * USUAL_TICKS, 0.04);
         assert_eq!(floor.share, 1.0);
+    }
+
+    /// As on 120 hosts, where each late one has a window of 0.2 without the floor.
+    #[test]
+    fn an_array_that_stands_still_every_three_seconds_leaves_a_late_host_most_of_its_floor() {
+        let mut floor = Floor::default();
+        let paces = (0..1200).map(|tick| {
+            let seconds = if tick % 30 < 25 { 0.014 } else { 0.05 };
+            floor.learn(seconds);
+            let idle_seconds = Some(IDLE_SECONDS);
+            floor.tick(Pace {
+                needed_ops_per_second: NEED,
+                mean_seconds: seconds,
+                idle_seconds,
+                window: 0.2,
+                is_late: true,
+            });
+            floor.window(seconds) / seconds
+        });
+        let mean = paces.sum::<f64>() / 1200.0;
+        assert!(mean > 0.5 * NEED, "{mean}");
     }
 
     #[test]

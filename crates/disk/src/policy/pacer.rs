@@ -138,6 +138,7 @@ impl Pacer {
             mean_seconds: self.mean_seconds,
             idle_seconds: self.idle.seconds(),
             window: self.window_without_floor(now),
+            is_late: self.is_late(now),
         });
         // The floor's own queue has shrunk the window.
         self.window = self.window.max(fitting.unwrap_or(0.0).min(GREATEST_WINDOW));

@@ -31,6 +31,8 @@ pub enum Path {
     Jittery,
     /// 20 ms for every answer
     Longer,
+    /// About 8 ms. In one half second of seven the array's machine is starved, and all hosts' answers take 20 to 60 ms
+    Stalling,
 }
 
 impl Path {
@@ -163,6 +165,10 @@ impl Array {
             Path::Uneven => 12f64.powf(place) * log_normal(&mut self.random, 1.0),
             Path::Jittery => 1.0 + 59.0 * self.random.fraction(),
             Path::Longer => 20.0,
+            Path::Stalling if blockpool_block::mix(arrival / (SECOND / 2)).is_multiple_of(7) => {
+                20.0 + 40.0 * self.random.fraction()
+            }
+            Path::Stalling => 8.0 * log_normal(&mut self.random, 0.5),
         };
         let mut delayed = arrival + (millis * MILLISECOND as f64) as Nanos;
         if self.limits.path == Path::Jittery {
