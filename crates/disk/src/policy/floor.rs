@@ -53,6 +53,8 @@ pub(crate) struct Pace {
     /// Without the floor.
     pub window: f64,
     pub is_late: bool,
+    /// It is so late that reads no longer come first: the floor neither waits nor ramps up anew after a queue.
+    pub is_overdue: bool,
 }
 
 /// This host's latencies in one tick.
@@ -166,11 +168,15 @@ impl Floor {
             return None;
         }
         self.since_cut_seconds += TICK.as_secs_f64();
+        if pace.is_overdue {
+            self.wait_seconds = 0.0;
+        }
         let mut fitting = None;
         match self.queue.take().filter(|queue| queue.was_binding && self.unconfirmed.is_none()) {
             Some(queue) if queue.tick > self.retry_until => {
                 self.retry_until = self.ticks + RETRY_TICKS;
-                self.greatest_window = self.greatest_window.max(queue.floors_window);
+                self.greatest_window =
+                    self.greatest_window.max(if pace.is_overdue { queue.floors_window } else { 0.0 });
             }
             Some(queue) => {
                 let fitted = (usual_seconds / queue.mean_seconds).min(1.0);
@@ -253,6 +259,7 @@ mod tests {
                 idle_seconds,
                 window,
                 is_late: false,
+                is_overdue: false,
             });
         }
         (floor.window(seconds) / seconds).round()
@@ -272,7 +279,7 @@ mod tests {
     fn on_its_second_try() -> Floor {
         let mut floor = at_its_need();
         assert_eq!(answer_for(&mut floor, Rises::TICKS, 0.01), 0.0);
-        assert_eq!(answer_for(&mut floor, 2, IDLE_SECONDS), NEED);
+        assert_eq!(answer_beside(&mut floor, NEED * IDLE_SECONDS / RAMP, 2, IDLE_SECONDS), NEED);
         floor
     }
 
@@ -319,6 +326,7 @@ mod tests {
                 idle_seconds,
                 window: 0.2,
                 is_late: true,
+                is_overdue: true,
             });
             floor.window(seconds) / seconds
         });

@@ -55,6 +55,8 @@ const MOST_WRITERS: f64 = 48.0;
 const MANY_WRITERS: usize = 4;
 /// A batch is cut after one interval, and is late if it is still being written after this many.
 const LATE_INTERVALS: f64 = 1.2;
+/// After this many, a power cut would lose more than is promised.
+const OVERDUE_INTERVALS: u32 = 2;
 /// Sending may catch up by this much, since timers are coarse.
 const SLACK: Duration = Duration::from_millis(2);
 /// However slow the array has been, an op delays the next by no more than this.
@@ -139,6 +141,7 @@ impl Pacer {
             idle_seconds: self.idle.seconds(),
             window: self.window_without_floor(now),
             is_late: self.is_late(now),
+            is_overdue: self.oldest_batch(now).is_some_and(|age| age > self.interval * OVERDUE_INTERVALS),
         });
         // The floor's own queue has shrunk the window.
         self.window = self.window.max(fitting.unwrap_or(0.0).min(GREATEST_WINDOW));
