@@ -110,6 +110,13 @@ Desktops by what their machine was doing during their own boot. Each cell is the
 - **Yesterday's storm had only 60 desktops,** so most hosts had never run most images. The hosts then had about 95 s of rest. After a whole storm this build would start with more of each boot on each host. The second half of the run is nearer to that.
 - **These machines were quiet.** Those of the two runs below lost 0.9 of their cores in the median, and these lost 0.1. So the figures can't be compared, and a gain needs both builds on the same machines.
 
+## The second question
+
+Written before the second run. Since 8ea0c395 hosts keep boots resident, ask for fingerprints first, answer hits without the driver, choose quick peers and ask second homes. Logging has a new floor.
+
+With the same storm and seed, do blocks still move, and what binds once they don't? How much of a write is the bare round trip, and how many wake-ups does it take?
+Are the slowest desktops those on a machine that has lost cores, or those mirrored to one? Is logging still late, and why? One machine has no links or uneven neighbours to show these.
+
 ## Earlier runs, at 413b4366
 
 Both had the lab's own images, which share nothing, and the same sizes of machine. The array was checked in neither.
