@@ -1,5 +1,7 @@
 # Where the time goes in the whole storm
 
+There are two runs: [at 8ea0c395](#the-answer-at-8ea0c395), and [at 41aa5e0c](#the-second-run-at-41aa5e0c), where logging broke down.
+
 ## The question
 
 Written before the run. 120 hosts of 8 GB don't fit on one machine, and one machine has neither links nor neighbours.
@@ -110,13 +112,6 @@ Desktops by what their machine was doing during their own boot. Each cell is the
 - **Yesterday's storm had only 60 desktops,** so most hosts had never run most images. The hosts then had about 95 s of rest. After a whole storm this build would start with more of each boot on each host. The second half of the run is nearer to that.
 - **These machines were quiet.** Those of the two runs below lost 0.9 of their cores in the median, and these lost 0.1. So the figures can't be compared, and a gain needs both builds on the same machines.
 
-## The second question
-
-Written before the second run. Since 8ea0c395 hosts keep boots resident, ask for fingerprints first, answer hits without the driver, choose quick peers and ask second homes. Logging has a new floor.
-
-With the same storm and seed, do blocks still move, and what binds once they don't? How much of a write is the bare round trip, and how many wake-ups does it take?
-Are the slowest desktops those on a machine that has lost cores, or those mirrored to one? Is logging still late, and why? One machine has no links or uneven neighbours to show these.
-
 ## Earlier runs, at 413b4366
 
 Both had the lab's own images, which share nothing, and the same sizes of machine. The array was checked in neither.
@@ -136,3 +131,158 @@ The late logging led to [the pacer's floor](a-floor-for-logging.md).
 
 - We expected the hosts to be short of cores, as they had been on the noisy machines. These were three quarters idle, and still took 2.5 times the limit.
 - The first table ranked machines by their means over the whole run, and showed little: the slowest tenth lost 0.26 cores, and received as much as the others. Neighbours and fetching both come in bouts, so a machine must be measured during the boot in question.
+
+## The second question
+
+Written before the second run. Since 8ea0c395 hosts keep boots resident, ask for fingerprints first, answer hits without the driver, choose quick peers and ask second homes. Logging has a new floor.
+
+With the same storm and seed, do blocks still move, and what binds once they don't? How much of a write is the bare round trip, and how many wake-ups does it take?
+Are the slowest desktops those on a machine that has lost cores, or those mirrored to one? Is logging still late, and why? One machine has no links or uneven neighbours to show these.
+
+## The second run, at 41aa5e0c
+
+**The slowest 1% wait 140 s, which is 18 times the limit of 7.73 s, and the writes were never all logged.** Boots move no blocks any more, and the median desktop on a quiet pair of machines waits 15.3 s.
+But logging starved, the hosts took a slow array for lost paths, and 15 attaches failed. No read was wrong. **No disk could be checked on the array.**
+
+It is one run, with the same command, seed and sizes, and with `host.clock_may_stop` false as before. [The whole output](trials/second-morning-at-41aa5e0c.md) has every machine.
+
+**The machines are other ones, so only like cells can be compared, and the totals can't.** Nothing here shows whether 8ea0c395 would have done better on them.
+
+| The machines | 8ea0c395 | 41aa5e0c |
+|---|--:|--:|
+| A bare round trip, median: before the storm; in it, ms | 2.2; 2.1 | 3.5; 2.9 |
+| Cores stolen, of 6: the mean; the slowest tenth | 0.14; 0.26 | 0.81; 2.12 |
+| Cores stolen from the array's machine, of 8 | 0.70 | 2.48 |
+| Hashing 1 MiB, µs | 267 to 313 | 163 to 230 |
+
+All hosts had finished pulling before the storm, 3.14 GB each. From its first resident block that took the median host 60 s, and the slowest 260 s.
+They began during yesterday's boots, which one slow machine drew out to over five minutes. The median host was done 136 s before the start, and the last 29 s before.
+
+| How long it took, s | 8ea0c395 | 41aa5e0c | Its limit | Times |
+|---|--:|--:|--:|--:|
+| **The storage wait of the slowest 1% of desktops** | 51.6 | **140** | 7.73 | **18** |
+| That of the median desktop | 19.8 | 26.0 | 7.73 | 3.4 |
+| Those two, of the 1,612 that were ready before the detours began | | 70; 22.0 | 7.73 | 9.0; 2.8 |
+| Until all desktops were ready | 978 | 1,038 | 931 | 1.12 |
+| Until all was logged | 980 | **not by 1,196** | 931 | |
+| **When each phase ended, s: half; 90%; the last** | | | | **The long tail** |
+| Machines: all their desktops have powered on | 891; 899; 900 | 891; 899; 900 | | 1 |
+| Machines: all their desktops are ready | 934; 942; 978 | 944; 968; 1,038 | | 70 |
+| Machines: all their writes are logged; the drain | 938; 946; 980; 1,004 | never | | |
+| Desktops: ready, from their own power-on | 44; 58; 116 | 51; 88; 266 | 31 | 178 |
+| Desktops: the storage wait in that | 20; 33; 85 | 26; 60; 226 | 7.73 | 165 |
+| **Single requests, ms: typical; the slowest 1%; the slowest** | | | | |
+| 297 million reads | 0.16; 2.9; 2,483 | 0.14; 5.1; 83,752 | 0.019 | |
+| 18 million writes | 2.4; 25; 902 | 3.0; 23; 125,091 | 1.64 | |
+| 4,000 attaches | 121; 801; 2,139 | 579; 43,487; 64,425 | | |
+| **A machine's cores, up to the 90% (968 s)** | **With hosts, of 6** | **With hosts** | **The slowest tenth** | **The array's, of 8** |
+| Computing: the daemons, or the stand-in array | 0.59 | 0.59 | 0.73 | 0.85 |
+| Computing: the desktops' generators | 0.27 | 0.27 | 0.35 | |
+| Sending: the tunnel and its relay | 0.45 | 0.35 | 0.37 | 1.16 |
+| The kernel's threads, mostly for the same | 0.13 | 0.10 | 0.11 | 0.38 |
+| Stolen by other virtual machines | 0.14 | 0.81 | 2.12 | 2.48 |
+| Waiting for its own disk | 0.00 | 0.00 | 0.00 | 0.02 |
+| **Idle** | 4.52 | **3.91** | 2.34 | 3.22 |
+| Sent; received, MB/s | 40; 35 | 19; 15 | 16; 12 | 6; 242 |
+| A bare round trip: median; the slowest 1%, ms | 2.1; 54 | 2.9; 51 | 5.1; 57 | 63; 1,129 |
+| **What a desktop waited for, s** | **The mean** | **The mean** | **The middle half** | **The slowest 1%** |
+| Writes and flushes | 12.7 | 16.7 | 14.3 | 74.9 |
+| Reads under 1 ms | 7.7 | 7.6 | 7.7 | 8.3 |
+| Slower reads | 1.8 | 6.5 | 3.2 | 67.8 |
+| Attaching and opening | 0.2 | 3.0 | 1.7 | 15.7 |
+| **Their machine during their boot** | | | | |
+| Cores stolen | 0.15 | 0.84 | 0.71 | 3.03 |
+| Received, MB/s | 39 | 14 | 16 | 16 |
+| A bare round trip, median, ms | 2.6 | 3.0 | 2.8 | 7.9 |
+
+[The limit is counted as before](#how-the-limit-is-counted), with 19 µs for an answer and 1.62 ms for a round trip.
+
+| The cluster | 8ea0c395 | 41aa5e0c | Aim |
+|---|--:|--:|--:|
+| Sent between hosts for the pool, until 420 s; in all, GB | in all 1,647 | 1.6; 672, nearly all of it detours | |
+| The same, of what was read | 19% | 0.04%; **7.7%** | 5% |
+| Reads that skipped the driver | none | 80% | |
+| The oldest unlogged write | 38 s | **716 s** | 10 s |
+| Homes passed by; peers replaced | 626; 176 | 0; **569**, of which 1 before 900 s | 50 each |
+| The array was busy | 27% | 25% | |
+| Wrong reads; failed attaches | 0; 0 | 0; **15** | 0 |
+| Disks checked on the array | 265 | **0** | |
+
+The four slowest machines' disks were to be checked. Their drains failed or had not ended after 110 s, and the check gave no answer in 45 s. So this run doesn't show that no write was lost.
+
+### Why logging broke down
+
+| Seconds | Written by guests; to the array; logged, MB/s | The array's round trip, ms | Unlogged at the end, GB |
+|---|--:|--:|--:|
+| 0 to 420 | 321; 178; 165 | 10 | 45 |
+| 450 to 900 | 349; 276; 182 | 275 | 99 |
+| 1,040 to 1,190 | 0; 378; **14** | 230 | about 123 |
+
+1. **The floor sat at its least share.** The oldest write was 106 s old after 130 s, with the array 16% busy. One host needed 4,127 ops a second and allowed itself 41.27, which is exactly `LEAST_SHARE`. Its socket to the array was empty.
+   From 240 to 900 s, 100 to 120 hosts allowed themselves under 1.2% of their need. From the code: each standstill of the array's machine delays all hosts, so it passes for a queue, cuts the share, and restarts a wait of up to 30 s.
+   22058bc7 and 99c65c2f change that, and have not been run at this size. Nor do we know that this machine's link could have taken 321 MB/s.
+2. **A slow array passed for lost paths.** At 402 s the array's machine lost 4 cores, and its link filled at under 200 MB/s. From 422 s on, hosts said 6,871 times that the array answered others and not them. All 120 did.
+   The pool's lane then carried about 1 GB/s, and the array got half as much again as was logged. 420 desktops stalled for over 10 s at once, and the 15 attaches failed with "can't serve it yet". Those desktops booted later.
+3. **Then the disks went round.** An owner with a lost path and no writer leaves its disk to its peer (`next_resignation`), whose path seems lost too. We read that from the code; the logs show disks passing from peer to peer, up to epoch 31.
+   Once the guests hung up there were 230 takeovers a second, and the logs' lane carried 2.7 GB/s. etcd's machines, of one core each, had no idle time left, and memberships expired 950 times.
+   `blockpool drain` said "no host is running", and `status` printed nothing in 15 s. The backlog did not shrink in the 150 s after the last desktop was ready, although the array's machine had its cores back.
+
+The second and third are open. All machines saved their records at 400 s, which may have helped to begin the bout. The profiles of that minute began at 435 s, after the detours.
+
+### Why the last were last
+
+These are the desktops that were ready before the detours. Each cell is the median wait in seconds, and the count. In brackets is the median at 8ea0c395, for the same 420 s.
+
+| Cores stolen from its own machine | From its peer's: under 0.25 | 0.25 to 1 | Over 1 |
+|---|--:|--:|--:|
+| Under 0.25 | **15.3**, 272 (23.2) | 17.3, 230 (28.9) | 21.3, 79 (28.5) |
+| 0.25 to 1 | 20.9, 277 (30.7) | 23.6, 257 (41.9) | 28.8, 111 |
+| Over 1 | 33.9, 132 (47.5) | 38.5, 186 | 42.4, 68 |
+
+Like cells are 25 to 44% lower than while the first run was fetching. Once it had fetched, its quietest cell was 17.4 s. These processors are faster, which accounts for an unknown part of both differences.
+
+- **A slower machine.** The desktop's own machine costs 19 s, and its peer's 6 s. All of the 40 slowest of these had lost over a core on their own, and 15 on their peer's too.
+  In the whole run 36 of the 40 slowest had, and 31 were on two machines that lost 2.8 cores throughout. Without those two the slowest 1% wait 96 s.
+- **Waiting for others.** The four other desktops, and many of those 36, stalled for up to 125 s during the detours.
+- **More work** played no part: every machine had 66 or 67 desktops, and none fetched a boot. **No fault** was made.
+- **Choosing quick peers gained little.** The chosen peers' round trip was 2.38 ms, and any machine's 2.51. Of these desktops 24% ran on a machine that had lost over a core, and 16% were mirrored to one.
+
+### What a request waits for
+
+Until 420 s a write's mean was 3.5 ms, and so was that of a bare round trip. Later, a bare exchange over TCP took 2.9 ms with 4 KiB, and 3.5 ms with 64 KiB.
+
+The table is from traces of system calls and wake-ups, of 3 s each: six on machines that had lost under 0.25 cores, and four on ones that had lost 1.8 to 3.6. It has single requests and medians, in µs. Tracing adds to them.
+
+| | Quiet: on the driver | On its own thread | Slow: on the driver | On its own thread |
+|---|--:|--:|--:|--:|
+| **A write of 4 KiB** | **2,306** | **2,471** | **5,005** | **5,173** |
+| Until the daemon has it | 67 | 71 | 144 | 151 |
+| Until it is sent to the peer | 37 | **112** | 61 | **221** |
+| The network, and the peer | 1,961 | 2,070 | 3,652 | 3,541 |
+| Until the reply is sent | 112 | 89 | 254 | 168 |
+| Until the guest has it | 67 | 59 | 148 | 148 |
+| Wake-ups of the owner; its system calls¹ | 2; 8 | 3; 11 | | |
+| **A read** | **135** | **105** | **395** | **190** |
+| Until the daemon has it; its work; until the guest has it | 53; 18; 57 | 45; 6; 50 | 124; 33; 119 | 76; 8; 77 |
+| The mean of the whole read | 173 | 121 | 900 | 700 |
+
+¹ Read from one trace.
+
+- **A peer** takes one wake-up and four system calls: 127 µs on a quiet machine, and 328 on a slow one. Waking the guest is one more.
+- **A guest's own thread makes a write slower** by 75 µs at the hand-over, which is 3%. On a slow machine it is 160 µs, and 450 in the mean. It saves each read 30 µs, and there are sixteen reads for a write.
+- **A wake-up** of the daemon takes 37 µs on a quiet machine, 46 in the mean and 217 for the slowest 1%. On a slow one it takes 73, 344 and 4,225.
+- **The profiles agree.** A quiet machine was 89% idle. On one that had lost 4.5 cores, 73% of the hit threads' samples were in the kernel's unlocking, which we take for waking threads. The daemon's busiest function, `Table::find`, had 0.5% of all samples.
+
+### Wrong guesses in this run
+
+- When the pool's traffic rose, I took it that the backlog had pushed the resident boots out. They stayed at 3.14 GB on every host until 900 s, and 0.7 GB was prefetched from other hosts until 968 s.
+- I blamed the moving disks on the new hand-over of backlogs. Only a host that stops does that.
+
+### What stands in the way of twice the limit
+
+Twice the limit is 15.5 s.
+
+1. **Logging must survive an array that is slow for everybody.** With the detours, desktops stalled for up to 125 s, and in the end 14 of each 378 MB that the array took were logged.
+2. **Stolen cores.** Before the detours, all of the 40 slowest had lost over a core. A wake-up's mean is then 344 µs and not 46. A hit has only two left, one each way, so the daemon can't drop one while guests use a socket. We have not measured hosts that own their cores.
+3. **On a quiet pair, the median is at twice the limit, and the slowest 1% wait 20.1 s.** Of the median's 15.3 s, 8.6 are writes, and 85% of a write is the network and the peer. 6.5 are reads, and 95 of a hit's 105 µs pass on its way to the daemon and back.
+   The limit allows a read 19 µs, since it was measured between threads that hardly sleep. So the next gain is a front end with fewer wake-ups, such as [vhost-user-blk](hits-skip-the-driver.md#the-options), and not less work in the daemon.
