@@ -1,8 +1,9 @@
 //! Chooses the path of a request to the array: this host's own, or that of another host, its *helper*.
 //!
 //! A request that fails or waits too long is *hedged*: it is also sent through a helper. If a helper answers first, new
-//! requests take a *detour* through it until the stuck request returns. A host hedges at most twice a second, so an array
-//! that is slow for everybody gets hardly any more to do (journal/any-path-to-the-array.md).
+//! requests take a *detour* through it until the stuck request returns. A host hedges at most twice a second, and takes no
+//! detour while its own path gives slow answers. So an array that is slow for everybody gets hardly any more to do
+//! (journal/any-path-to-the-array.md).
 
 use blockpool_block::{Incarnation, Time};
 use std::time::Duration;
@@ -13,6 +14,8 @@ pub(crate) const SILENCE: Duration = Duration::from_secs(2);
 pub(crate) const HEDGE_EVERY: Duration = Duration::from_millis(500);
 /// Each hedge that loses doubles both of those, up to eight times their length.
 const MOST_DOUBLINGS: u32 = 3;
+/// An answer that has taken longer is the end of a hang, and says no more about the next.
+const LONGEST_SLOW: Duration = Duration::from_secs(10);
 /// This is longer than any gap between hedges, so the trouble that they were for is over.
 const FORGET_HEDGES_AFTER: Duration = Duration::from_secs(5);
 /// A path that fails is tried again after this long, which keeps its error in the host's status.
@@ -36,6 +39,8 @@ pub(crate) struct Paths {
     /// Since a helper last answered.
     vain_hedges: usize,
     doublings: u32,
+    /// The own path has given a slow answer, and the next may take as long. A helper that wins until then wins by chance.
+    slow_until: Time,
 }
 
 struct Detour {
@@ -139,10 +144,14 @@ impl Paths {
         }
         let Path::Through(helper) = path else {
             self.detour.take_if(|detour| tries.began >= detour.since);
+            if now >= tries.began + HEDGE_EVERY {
+                self.slow_until = self.slow_until.max(now + now.since(tries.began).clamp(SILENCE, LONGEST_SLOW));
+            }
             return false;
         };
         (self.usual_helper, self.vain_hedges) = (Some(helper), 0);
-        let begins = tries.sent.contains(&Path::Own) && self.detour(now).is_none();
+        let is_only_slow = tries.waiting.contains(&Path::Own) && now < self.slow_until;
+        let begins = tries.sent.contains(&Path::Own) && !is_only_slow && self.detour(now).is_none();
         if begins {
             let until = now + RETRY_HUNG_AFTER.saturating_mul(1 << self.stuck.min(16));
             (self.detour, self.stuck) = (Some(Detour { since: now, until }), self.stuck + 1);

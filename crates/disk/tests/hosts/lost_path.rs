@@ -404,3 +404,28 @@ fn an_array_that_is_slow_or_full_for_everybody_gets_few_more_requests() {
     }
     assert!(share_of_errands(|rig| rig.fail(io_error(), |_| true)) < 0.7);
 }
+
+/// As when the array's own link is full: a helper's answer often comes first, although no path is better than another.
+#[test]
+fn an_array_whose_answers_take_seconds_by_chance_brings_few_detours_and_moves_no_disk() {
+    let mut rig = Rig::of(6);
+    let disks = [(); 96].map(|()| rig.create());
+    let guests = Vec::from_iter(disks.iter().enumerate().map(|(n, disk)| rig.attach(n % 6, *disk)));
+    rig.run(5);
+    rig.array_jitter = Duration::from_secs(4);
+    let before = rig.array_calls;
+    for round in 0..12 {
+        guests.iter().for_each(|guest| _ = rig.submit(*guest, write_of(round * 16, 16)));
+        rig.run(5);
+    }
+    let share = rig.errands as f64 / (rig.array_calls - before) as f64;
+    let owners = disks.map(|disk| rig.head(disk).owner());
+    guests.iter().for_each(|guest| rig.disconnect(*guest));
+    let mut moved = std::collections::BTreeSet::new();
+    for _ in 0..60 {
+        rig.run(1);
+        let has_moved = |n: &usize| rig.head(disks[*n]).owner().is_some_and(|now| Some(now) != owners[*n]);
+        moved.extend((0..disks.len()).filter(has_moved));
+    }
+    assert!(share < 0.15 && moved.is_empty(), "helpers made {share} of the requests, and {} disks moved", moved.len());
+}

@@ -27,6 +27,8 @@ pub struct Rig {
     pub hosts: Vec<Option<Disks>>,
     pub array: MemoryArray,
     pub array_latency: Duration,
+    /// Each answer takes up to this much longer, by chance.
+    pub array_jitter: Duration,
     pub faults: Faults,
     pub guests: Guests,
     pub members: Vec<Member>,
@@ -100,6 +102,7 @@ impl Rig {
             stores,
             array: MemoryArray::new(),
             array_latency: Duration::from_millis(5),
+            array_jitter: Duration::ZERO,
             faults: Faults::default(),
             guests: Guests::default(),
             members: Vec::new(),
@@ -281,7 +284,8 @@ impl Rig {
         let Some((call, failure)) = self.faults.let_through(host, tag, call) else { return };
         self.array_calls += 1;
         self.array_busy_until = self.array_busy_until.max(self.now) + self.op_time * call.cost();
-        let at = self.array_busy_until + self.array_latency;
+        let chance = (blockpool_block::mix(self.array_calls as u64) % 1000) as u32;
+        let at = self.array_busy_until + self.array_latency + self.array_jitter * chance / 1000;
         let lands_in_vain = self.faults.lets_write_land(host, &call);
         match call {
             Call::Folder(op) => {
