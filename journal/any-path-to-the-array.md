@@ -71,6 +71,21 @@ Of 3,000 further seeds one failed, 95100311. Its reopen had kept a holder's log,
 Beside 30 failing volumes, a sound one's write-back of 1,000 blocks came to need over the 120 s that its test allows. Their tries filled the pacer's queue.
 A failed write-back now also rests as long as its try took, and the sound one needs 50 to 70 s.
 
+## An array whose link is full
+
+In [the second whole storm](where-the-time-goes.md) the array's link filled, and answers took seconds, by chance. A helper often won a hedge, so all 120 hosts took their paths for lost.
+Their detours filled the link further, and disks without a guest passed from peer to peer. Our test of a slow array had delayed every answer equally, so there no helper ever won.
+
+The missing fact was that **a lost path gives no answers, and a slow one gives slow answers.** After a slow answer of its own, a host begins no detour for as long as that answer took, between 2 and 10 s. It still hedges, and a failure still begins a detour.
+
+| Six hosts and 96 disks. Each answer takes up to | 4 s | 8 s | 15 s | 30 s |
+|---|--:|--:|--:|--:|
+| Before: helpers' share of the requests; disks that moved | 53%; 84 | | | |
+| No detour for 2 s after a slow answer | 8%; 0 | 8%; 0 | 9%; 7 | 47%; 6 |
+| **For as long as that answer took** | 8%; 0 | 8%; 0 | 9%; 0 | 19%; 0 |
+
+We also thought of counting any answer as proof of a path. But a host whose writes alone hang, or only one folder's, would then never take a detour.
+
 ## What is left
 
 - A drain of a plain disk with a guest, and a flush with write-through, wait for the owner's own path (S13).

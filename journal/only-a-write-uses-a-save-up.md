@@ -72,6 +72,11 @@ The owner numbers that write only if its epoch has had no other, so it can't und
 At first the watcher didn't look at libvirt's files while it waited for etcd for another reason, as for a VM that restarts at a poweroff. A host that died 3 s after the overlay came then gave the save back.
 Now a change of those files ends that wait, as an event does.
 
+## A detach while no host runs
+
+Commands had their own code for a head's successor, and it lacked this rule. A restored guest wrote, all hosts stopped and left a rescue file, and a detach then closed the disk with its save intact.
+We found that by putting the two functions side by side. Both now call `Head::successor`, and ask the folder in the same way.
+
 ## Limits
 
 - libvirt calls no hook when `virsh` adds a disk or an overlay, so the watcher needs up to a second to see it. A host that dies in that second leaves the save usable. `libvirt plug` has no such gap.

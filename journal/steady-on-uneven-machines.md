@@ -109,3 +109,7 @@ Neither was reproduced, and the model hung up on no guest in any run. From readi
 
 A CPU weight counts only among siblings. In `system.slice` it would not count against the VMs, so both services are in the root slice. Its gain was not measured. A watchdog was
 rejected: other hosts go on without a daemon that stands still, and killing one turns a pause, which loses nothing, into a crash.
+
+## A mean needs answers
+
+At first a peer's mean delay counted from its first answer. Just after a start that is noise, and one host could get all of another's logs. A test that relies on peers taking turns found it. A mean now needs 64 answers.

@@ -71,3 +71,43 @@ The last figures include other changes of the same days. The lone writer's oldes
 
 The constants were tuned on these same rows and tests. Nothing here was measured on real processes under overload, or on a site of several cells.
 A host on a path that adds under 20 ms can still take a real queue for a full array. Its floor then needs about 3 s to grow back.
+
+## An array that stands still now and then
+
+[The second whole storm](where-the-time-goes.md) ran with the floor above, and its oldest unlogged write reached 716 s. The array's machine was starved for a moment every few seconds.
+That delays every host, as a queue does. So each standstill cut the share and doubled the wait, until the share stayed at its least, a hundredth.
+No row of the model had such an array. `path-stalling` now has one, and a unit test of the floor alone gives the same 1.7% of the need.
+
+Three things were missing.
+
+- **A queue that the floor has made comes back when the floor does.** A standstill doesn't. So the first queue cuts nothing, and the floor tries the same share for a second.
+- **A floor below the pacer's own window has made no queue,** and is not cut for one.
+- **"Near the idle latency" doesn't prove a full array.** A path that adds 9 ms is near it too, and there the floor never grew again. It now grows whenever the host is late, from the pacer's window on.
+
+| Each is one run of about a minute | Oldest write, s: 3 hosts | 10 hosts | 48 hosts | The unit test's share of the need |
+|---|--:|--:|--:|--:|
+| Before | 19.6 | 10.9 | 10.0 | 1.7% |
+| A second try | 19.1 | 10.4 | | |
+| Growth while late | 8.7 | 8.2 | 7.9 | 1.7% |
+| That, only while no buffers fill | 16.5 | 8.2 | | |
+| That, and no cut below the pacer's window | 8.7 | 8.2 | 7.9 | 1.8% |
+| All three | 8.7 | 8.3 | 7.8 | 28% |
+| **And no ramp or wait for an overdue host, as built** | under 10 | under 10 | | over 50% |
+
+We first built only the second try, since the storm's figures pointed there, and it changed nothing in the model. A trace showed that few hosts starve by the third cause, and many hosts by the first.
+Skipping the ramp for all hosts, or for all late ones, took the fairness of 120 overloaded hosts to 0.89. So only a host whose oldest write is two intervals old skips it.
+
+**It costs reads on an array that really is overloaded,** since overdue hosts there keep trying. We chose that, because the other mistake loses minutes of writes in a power cut.
+The two can't be told apart without trying, and we found no gentler way to try.
+
+| Row, before and after | Oldest unlogged write, s | p99 wait, s | Read p99, ms |
+|---|--:|--:|--:|
+| `path-longer` | 14.8; 7.1 | | |
+| `path-jittery` | 10.6; 7.6 | | |
+| `burst-wide` | 27; 22 | 1.5; **3.1** | 54; **233** |
+| `morning-few-ops` | 30; 31 | 9.9; **19.7** | 31; **47** |
+| `login` | 28; 32 | 43.5; 47.4 | 18; 27 |
+| `workday` | 21; 21 | 8.0; **10.6** | |
+| `stream` | 16; **27** | 114; 123 | |
+
+An array that stands still about once a second still passes for a full one.
