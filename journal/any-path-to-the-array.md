@@ -84,6 +84,9 @@ The missing fact was that **a lost path gives no answers, and a slow one gives s
 | No detour for 2 s after a slow answer | 8%; 0 | 8%; 0 | 9%; 7 | 47%; 6 |
 | **For as long as that answer took** | 8%; 0 | 8%; 0 | 9%; 0 | 19%; 0 |
 
+A review feared that a host whose path alone is slow would now never take a detour. With requests of 3 s or more, its oldest write went from 9 s to 10, and heeding two prompt helpers in a row changed nothing.
+With requests of 1 or 2 s it is 11 or 15 s, before as after. That is a known issue.
+
 We also thought of counting any answer as proof of a path. But a host whose writes alone hang, or only one folder's, would then never take a detour.
 
 ## What is left

@@ -314,7 +314,12 @@ mod tests {
 
     /// As on 120 hosts, where each late one has a window of 0.2 without the floor.
     #[test]
-    fn an_array_that_stands_still_every_three_seconds_leaves_a_late_host_most_of_its_floor() {
+    fn an_array_that_stands_still_every_three_seconds_leaves_a_late_host_much_of_its_floor() {
+        let [late, overdue] = [false, true].map(pace_between_standstills);
+        assert!(late > 0.25 * NEED && overdue > 0.5 * NEED, "{late} {overdue}");
+    }
+
+    fn pace_between_standstills(is_overdue: bool) -> f64 {
         let mut floor = Floor::default();
         let paces = (0..1200).map(|tick| {
             let seconds = if tick % 30 < 25 { 0.014 } else { 0.05 };
@@ -326,12 +331,11 @@ mod tests {
                 idle_seconds,
                 window: 0.2,
                 is_late: true,
-                is_overdue: true,
+                is_overdue,
             });
             floor.window(seconds) / seconds
         });
-        let mean = paces.sum::<f64>() / 1200.0;
-        assert!(mean > 0.5 * NEED, "{mean}");
+        paces.sum::<f64>() / 1200.0
     }
 
     #[test]

@@ -29,6 +29,8 @@ pub struct Rig {
     pub array_latency: Duration,
     /// Each answer takes up to this much longer, by chance.
     pub array_jitter: Duration,
+    /// What each host's own path adds to every answer.
+    pub path_delays: BTreeMap<usize, Duration>,
     pub faults: Faults,
     pub guests: Guests,
     pub members: Vec<Member>,
@@ -103,6 +105,7 @@ impl Rig {
             array: MemoryArray::new(),
             array_latency: Duration::from_millis(5),
             array_jitter: Duration::ZERO,
+            path_delays: BTreeMap::new(),
             faults: Faults::default(),
             guests: Guests::default(),
             members: Vec::new(),
@@ -286,6 +289,7 @@ impl Rig {
         self.array_busy_until = self.array_busy_until.max(self.now) + self.op_time * call.cost();
         let chance = (blockpool_block::mix(self.array_calls as u64) % 1000) as u32;
         let at = self.array_busy_until + self.array_latency + self.array_jitter * chance / 1000;
+        let at = at + self.path_delays.get(&host).copied().unwrap_or_default();
         let lands_in_vain = self.faults.lets_write_land(host, &call);
         match call {
             Call::Folder(op) => {

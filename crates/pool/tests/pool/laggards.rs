@@ -57,6 +57,7 @@ fn a_host_that_is_slow_itself_passes_no_home_by() {
     let mut cluster = Cluster::new(4, 8192);
     cluster.bed.hosts[0].lag = 150 * MILLISECOND;
     cluster.cold_reads(0, 2, 0..100);
+    assert!(cluster.bed.hosts[0].pool.stats().second_asks <= 3, "only its first reads may seem late");
     assert!((1..4).all(|host| cluster.is_asked(host, 2 + host as u64)));
 }
 
@@ -68,6 +69,7 @@ fn a_home_whose_reads_queue_on_the_way_to_the_array_is_not_passed_by() {
         cluster.cold_reads(0, 2, page..page + 1);
     }
     assert_eq!(cluster.bed.hosts[0].pool.stats().homes_passed_by, 0);
+    assert_eq!(cluster.bed.hosts[0].pool.stats().second_asks, 0);
 }
 
 #[test]
