@@ -45,3 +45,72 @@ The same for 539dd903, which also has threads for hits:
 | `boots` | 7.46, 6.30, 7.49 | 3.64, 3.89, 3.49 | 0.49 | |
 
 The threads halve 33 boots on one host, and gain nothing with two desktops on a host. A rehearsal takes 0.3.0 itself to 0.28 of its cold wait, and 539dd903 to 0.23 of that wait.
+
+## The other rows, against their targets
+
+Both builds ran in turn, three times each, on a separate idle virtual machine with 32 cores of an AMD EPYC. The rows of `scripts/measure-targets` had seed 2.
+Runs are listed in their order, and a ratio is of the medians. No run failed or had an error.
+
+### 4d661f15
+
+The machine's own host had other tenants. Its cores were kept waiting for 347 s in all during 413b4366's second run, for 96 s during 4d661f15's first, and for 13 to 34 s during each other one.
+
+| p99 wait, s | 413b4366 | 4d661f15 | Ratio | Target | | Moved, of what is read |
+|---|--:|--:|--:|--:|---|--:|
+| `morning-alike` | 2.60, 5.24, 2.31 | 2.07, 1.46, 1.44 | 0.56 | None at this size, 0.25 for the whole storm | | 93% → 1.4% |
+| `restart-narrow` | 4.70, 4.44, 3.88 | 3.00, 2.50, 2.42 | 0.56 | 0.7 | met | 100% → 47% |
+| `warm` | 1.66, 6.47, 2.35 | 2.47, 2.04, 2.18 | 0.93 | 0.55 | missed | 103% → 88% |
+| `restart` | 3.07, 6.44, 2.76 | 2.98, 3.07, 2.31 | 0.97 | 0.65 | missed | 102% → 87% |
+
+`warm` and `restart` show no gain, since their medians lie inside the baseline's range. Hits are over two thirds of their wait.
+
+The lone writer is fio, writing 1 MiB in order at depth 4 to a new layered disk, for 25 s or 3 GiB. The lab has three hosts of 512 MiB and `--backend mount`, and the drain is not timed.
+The bare array is the same load for 6 s, with direct I/O to a file on that mount.
+
+| MiB/s | 413b4366 | 4d661f15 | Target | |
+|---|--:|--:|--:|---|
+| Through blockpool | 25.6, 25.8, 26.0 | 143, 133, 135 | | |
+| The bare array | 133, 133, 137 | 136, 136, 136 | | |
+| Ratio | 0.19 | 0.99 | 0.9 | met |
+
+The target was set on a machine whose bare mount took 602 MiB/s. These runs don't show that a writer keeps up with that.
+
+### 8e36232e
+
+This commit also has the [floor's](a-floor-for-logging.md) fix for an array that stands still. The cores were kept waiting for at most 15 s in a run.
+
+| p99 wait, s | 413b4366 | 8e36232e | Ratio | Target | | Moved, of what is read |
+|---|--:|--:|--:|--:|---|--:|
+| `rollout` | 3.26, 3.41, 3.22 | 2.52, 2.78, 2.56 | 0.79 | 0.65 | missed | 165% → 66% |
+| `workday` | 5.39, 5.07, 4.91 | 7.39, 5.75, 5.79 | 1.14 | 0.6 | missed, and slower | 98% → 97% |
+
+**`workday` is slower than 0.3.0 in every run,** and its median wait rose from 3.91 s to 4.48. Of the p99 wait, opening rose from 1.26 s to 1.85 and reads of the array from 1.43 to 2.12, while writes fell from 2.02 to 1.74.
+The cause has not been traced.
+
+These are from 8e36232e's `one-host --only reads,writes --clock-may-stop false`, with each build's programs. fio speaks NBD to the host, without QEMU.
+
+| | 413b4366 | 8e36232e | Ratio | Target | |
+|---|--:|--:|--:|--:|---|
+| Reads of 4 KiB, thousands a second | 298, 285, 295 | 389, 292, 368 | 1.25 | 1.5 | missed |
+| Reads of 64 KiB, GB/s | 6.94, 6.41, 7.78 | 14.04, 14.06, 17.34 | 2.03 | 1.8 | met |
+| The same from other hosts | 0.68, 2.29, 2.27 | 1.97, 2.25, 2.23 | 0.98 | | |
+| Writes of 4 KiB, thousands a second | 119, 128, 131 | 132, 118, 116 | 0.92 | 1 | missed |
+| Writes of 64 KiB, GB/s | 1.47, 1.32, 1.48 | 1.53, 1.43, 1.39 | 0.97 | 1 | missed |
+| Writes of 1 MiB, GB/s | 1.10, 1.53, 1.64 | 1.44, 1.72, 1.76 | 1.12 | 1.2 | missed |
+| One read of 4 KiB, µs | 115, 142, 107 | 116, 99, 105 | 0.91 | | |
+| One read of 1 MiB, µs | 553, 569, 494 | 465, 490, 444 | 0.84 | | |
+| One write of 4 KiB, µs | 206, 192, 212 | 206, 208, 218 | 1.01 | | |
+| One write of 1 MiB, µs | 3,162, 3,457, 3,457 | 3,228, 3,523, 3,392 | 0.98 | | |
+
+The two builds' ranges overlap for all writes, so those ratios may be noise.
+
+### The first figures' targets
+
+| 539dd903 | Ratio | Target | |
+|---|--:|--:|---|
+| `restart-alike` | 0.53 | 0.45 | missed |
+| `rehearsed`, against the baseline's `cold` | 0.23 | 0.2 | missed |
+| `cold` | 0.99 | 1 | met |
+| `boots` | 0.49 | 0.5 | met |
+
+`storm-small`, `storm-kill` and `login` were not measured in this way.
