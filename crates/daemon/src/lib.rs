@@ -91,6 +91,7 @@ fn serve(config: &Config, host: &HostConfig, heap: heap::Heap, mend_index: MendI
     // `pthread_detach` may crash if its thread ends just then (journal/quick-ci.md).
     let (runtime, tls) = (ManuallyDrop::new(runtime), ManuallyDrop::new(tls));
     let (mut driver, ending) = runtime.block_on(lifecycle::start(config, host, tls.handle(), mend_index))?;
+    process::release_code();
     driver.run(heap).context("the event loop failed")?;
     runtime.block_on(ending)?
 }

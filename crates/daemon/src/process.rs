@@ -70,6 +70,17 @@ fn lock_memory() -> rustix::io::Result<()> {
     mlockall(MlockAllFlags::CURRENT | MlockAllFlags::FUTURE | MlockAllFlags::ONFAULT)
 }
 
+/// Lets go of the program's pages, some megabytes of which only the start has needed. The others come back from the page
+/// cache as they are used.
+pub fn release_code() {
+    let here = release_code as fn() as usize as u64;
+    let maps = Process::myself().and_then(|me| me.maps()).into_iter().flatten();
+    for (start, end) in maps.map(|map| map.address).filter(|(start, end)| (*start..*end).contains(&here)) {
+        // SAFETY: the mapping is the program's code, which is never written, so it comes back as it was.
+        unsafe { libc::madvise(start as *mut libc::c_void, (end - start) as usize, libc::MADV_DONTNEED_LOCKED) };
+    }
+}
+
 /// Cheap enough for the driver.
 pub fn resident_bytes() -> usize {
     let pages = Process::myself().and_then(|me| me.statm()).map_or(0, |sizes| sizes.resident);
