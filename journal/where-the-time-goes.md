@@ -286,3 +286,10 @@ Twice the limit is 15.5 s.
 2. **Stolen cores.** Before the detours, all of the 40 slowest had lost over a core. A wake-up's mean is then 344 µs and not 46. A hit has only two left, one each way, so the daemon can't drop one while guests use a socket. We have not measured hosts that own their cores.
 3. **On a quiet pair, the median is at twice the limit, and the slowest 1% wait 20.1 s.** Of the median's 15.3 s, 8.6 are writes, and 85% of a write is the network and the peer. 6.5 are reads, and 95 of a hit's 105 µs pass on its way to the daemon and back.
    The limit allows a read 19 µs, since it was measured between threads that hardly sleep. So the next gain is a front end with fewer wake-ups, such as [vhost-user-blk](hits-skip-the-driver.md#the-options), and not less work in the daemon.
+
+## The third question
+
+Written before the third run. 22058bc7 and 99c65c2f change the floor for logging, and with d6ca98c2 a host takes no detour while its own path gives slow answers. They have been shown only in virtual time.
+
+With the same storm and seed, what do the slowest 1% wait, how old does the oldest unlogged write get, and does the site drain?
+One machine has no array whose link fills for 120 hosts at once. If the machines are quiet, nothing tests these changes, and the run must say so.
