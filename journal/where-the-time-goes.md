@@ -1,6 +1,7 @@
 # Where the time goes in the whole storm
 
-There are two runs: [at 8ea0c395](#the-answer-at-8ea0c395), and [at 41aa5e0c](#the-second-run-at-41aa5e0c), where logging broke down.
+There are three runs: [at 8ea0c395](#the-answer-at-8ea0c395), [at 41aa5e0c](#the-second-run-at-41aa5e0c), where logging broke down, and [at d6ca98c2](#the-third-run-at-d6ca98c2), whose table has all three.
+The page ends with [what stands in the way of twice the limit](#what-stands-in-the-way-of-twice-the-limit).
 
 ## The question
 
@@ -220,14 +221,15 @@ The four slowest machines' disks were to be checked. Their drains failed or had 
 
 1. **The floor sat at its least share.** The oldest write was 106 s old after 130 s, with the array 16% busy. One host needed 4,127 ops a second and allowed itself 41.27, which is exactly `LEAST_SHARE`. Its socket to the array was empty.
    From 240 to 900 s, 100 to 120 hosts allowed themselves under 1.2% of their need. From the code: each standstill of the array's machine delays all hosts, so it passes for a queue, cuts the share, and restarts a wait of up to 30 s.
-   22058bc7 and 99c65c2f change that, and have not been run at this size. Nor do we know that this machine's link could have taken 321 MB/s.
+   22058bc7 and 99c65c2f [change that](the-floor-on-a-full-array.md#an-array-that-stands-still-now-and-then). We don't know that this machine's link could have taken 321 MB/s.
 2. **A slow array passed for lost paths.** At 402 s the array's machine lost 4 cores, and its link filled at under 200 MB/s. From 422 s on, hosts said 6,871 times that the array answered others and not them. All 120 did.
    The pool's lane then carried about 1 GB/s, and the array got half as much again as was logged. 420 desktops stalled for over 10 s at once, and the 15 attaches failed with "can't serve it yet". Those desktops booted later.
 3. **Then the disks went round.** An owner with a lost path and no writer leaves its disk to its peer (`next_resignation`), whose path seems lost too. We read that from the code; the logs show disks passing from peer to peer, up to epoch 31.
    Once the guests hung up there were 230 takeovers a second, and the logs' lane carried 2.7 GB/s. etcd's machines, of one core each, had no idle time left, and memberships expired 950 times.
    `blockpool drain` said "no host is running", and `status` printed nothing in 15 s. The backlog did not shrink in the 150 s after the last desktop was ready, although the array's machine had its cores back.
 
-The second and third are open. All machines saved their records at 400 s, which may have helped to begin the bout. The profiles of that minute began at 435 s, after the detours.
+d6ca98c2 [ends the second](any-path-to-the-array.md#an-array-whose-link-is-full), and with it the cause of the third. All three fixes are shown only in virtual time: the third run had them, but its array was never slow.
+All machines saved their records at 400 s, which may have helped to begin the bout. The profiles of that minute began at 435 s, after the detours.
 
 ### Why the last were last
 
@@ -278,7 +280,7 @@ The table is from traces of system calls and wake-ups, of 3 s each: six on machi
 - When the pool's traffic rose, I took it that the backlog had pushed the resident boots out. They stayed at 3.14 GB on every host until 900 s, and 0.7 GB was prefetched from other hosts until 968 s.
 - I blamed the moving disks on the new hand-over of backlogs. Only a host that stops does that.
 
-### What stands in the way of twice the limit
+### What stood in the way then
 
 Twice the limit is 15.5 s.
 
@@ -293,3 +295,134 @@ Written before the third run. 22058bc7 and 99c65c2f change the floor for logging
 
 With the same storm and seed, what do the slowest 1% wait, how old does the oldest unlogged write get, and does the site drain?
 One machine has no array whose link fills for 120 hosts at once. If the machines are quiet, nothing tests these changes, and the run must say so.
+
+## The third run, at d6ca98c2
+
+**The slowest 1% wait 89 s, which is 11.8 times the limit of 7.57 s. All writes were logged 2 s after the last desktop was ready, and the site drained.**
+The oldest unlogged write was 52 s as the hosts report it, in one of two stalls of the network, and under 9 s otherwise. One guest was hung up on. No read was wrong.
+
+**The fixes of the floor and of the detours are still untested at this size.** The array's machine was quiet: it never lost over 0.3 cores in ten seconds, and it took all that was written.
+So neither cause of the second run's breakdown came about, and 41aa5e0c might have done as well here. The run shows only that logging keeps up with the fixes on a sound array. We made no fault.
+
+It is one run, with the same command, seed, sizes and settings. Every host held its 3.14 GB of boots at the start. [The whole output](trials/second-morning-at-d6ca98c2.md) has every machine.
+**These are other machines again, so the totals don't rank the builds.**
+
+| The machines | 8ea0c395 | 41aa5e0c | d6ca98c2 |
+|---|--:|--:|--:|
+| A bare round trip, median: before the storm; in it, ms | 2.2; 2.1 | 3.5; 2.9 | 3.9; 2.3 |
+| Its slowest 1% in the storm, ms | 54 | 51 | 118 |
+| Cores stolen, of 6: the mean; the slowest tenth | 0.14; 0.26 | 0.81; 2.12 | 0.48; 1.39 |
+| The array's machine: cores stolen, of 8; its round trip, ms | 0.70; 9.5 | 2.48; 63 | **0.06; 2.5** |
+| Hashing 1 MiB, µs | 267 to 313 | 163 to 230 | 257 to 370 |
+
+| How long it took, s | 8ea0c395 | 41aa5e0c | d6ca98c2 | Its limit | Times |
+|---|--:|--:|--:|--:|--:|
+| **The storage wait of the slowest 1% of desktops** | 51.6 | 140 | **89.0** | 7.57 | **11.8** |
+| That of the median desktop | 19.8 | 26.0 | 19.1 | 7.57 | 2.5 |
+| Until all desktops were ready | 978 | 1,038 | 961 | 930 | 1.03 |
+| Until all was logged | 980 | not by 1,196 | 963 | 930 | 1.03 |
+| **When each phase ended, s: half; 90%; the last** | | | | | **The long tail** |
+| Machines: all their desktops have powered on | 891; 899; 900 | 891; 899; 900 | 891; 899; 900 | | 1 |
+| Machines: all their desktops are ready | 934; 942; 978 | 944; 968; 1,038 | 932; 949; 961 | | 12 |
+| Machines: all their writes are logged | 938; 946; 980 | never | 935; 951; 963 | | 12 |
+| The drain, which is one command for all | 1,004 | never | 1,026 | | |
+| Desktops: ready, from their own power-on | 44; 58; 116 | 51; 88; 266 | 44; 74; 189 | 31 | 115 |
+| Desktops: the storage wait in that | 20; 33; 85 | 26; 60; 226 | 19; 47; 127 | 7.57 | 81 |
+| **Single requests, ms: typical; the slowest 1%; the slowest** | | | | | |
+| 297 million reads | 0.16; 2.9; 2,483 | 0.14; 5.1; 83,752 | 0.15; 3.5; 8,154 | 0.021 | |
+| 18 million writes | 2.4; 25; 902 | 3.0; 23; 125,091 | 2.6; 21; 13,422 | 1.59 | |
+| 4,000 attaches | 121; 801; 2,139 | 579; 43,487; 64,425 | 103; 8,221; 16,039 | | |
+| **A machine's cores, up to the 90% (949 s)** | **With hosts, of 6** | **With hosts** | **With hosts** | **The slowest tenth** | **The array's, of 8** |
+| Computing: the daemons, or the stand-in array | 0.59 | 0.59 | 0.50 | 0.59 | 0.85 |
+| Computing: the desktops' generators | 0.27 | 0.27 | 0.29 | 0.34 | |
+| Sending: the tunnel and its relay | 0.45 | 0.35 | 0.29 | 0.30 | 1.31 |
+| The kernel's threads, mostly for the same | 0.13 | 0.10 | 0.09 | 0.09 | 0.55 |
+| Stolen by other virtual machines | 0.14 | 0.81 | 0.48 | 1.39 | 0.06 |
+| Waiting for its own disk | 0.00 | 0.00 | 0.00 | 0.00 | 0.02 |
+| **Idle** | 4.52 | 3.91 | **4.44** | 3.31 | 5.19 |
+| Sent; received, MB/s | 40; 35 | 19; 15 | 11; 6 | 11; 4 | 13; 301 |
+| **What a desktop waited for, s** | **The mean** | **The mean** | **The mean** | **The middle half** | **The slowest 1%** |
+| Writes and flushes | 12.7 | 16.7 | 14.3 | 11.4 | 62.1 |
+| Reads under 1 ms | 7.7 | 7.6 | 7.9 | 7.6 | 11.0 |
+| Slower reads | 1.8 | 6.5 | 3.0 | 0.9 | 23.9 |
+| Attaching and opening | 0.2 | 3.0 | 0.4 | 0.2 | 2.1 |
+| **Their machine during their boot** | | | | | |
+| Cores stolen | 0.15 | 0.84 | 0.52 | 0.30 | 2.14 |
+| Received, MB/s | 39 | 14 | 6 | 7 | 4 |
+| A bare round trip, median, ms | 2.6 | 3.0 | 2.8 | 2.2 | 15.7 |
+
+[The limit is counted as before](#how-the-limit-is-counted), with 21 µs for an answer and 1.56 ms for a round trip.
+
+| The cluster | 8ea0c395 | 41aa5e0c | d6ca98c2 | Aim |
+|---|--:|--:|--:|--:|
+| Sent between hosts for the pool, of what was read | 19% | 7.7% | 0.10% | 5% |
+| The oldest unlogged write | 38 s | 716 s | **52 s**; outside the stalls 8.9 s | 10 s |
+| Unlogged at most, GB | | about 123 | 1.6 | |
+| Detours | 55 | 6,871 | 6, all in the stalls | |
+| Homes passed by; peers replaced | 626; 176 | 0; 569 | 49; **102**, of which 93 by 188 s | 50 each |
+| The array was busy | 27% | 25% | 27% | |
+| Wrong reads; failed attaches or connections | 0; 0 | 0; 15 | 0; **1** | 0 |
+| Disks checked on the array | 265 | 0 | 333 | |
+
+**Only 333 of the 4,000 disks were checked,** and all of those were right. They are those of the four machines with the longest median wait, and of the one whose guest was hung up on.
+After the drain `status` showed all 120 hosts up, and every disk clean.
+
+### Two stalls of the network
+
+At 68 s and at 148 s the median round trip between all machines rose from under 3 ms to about 95, and it took some 15 s to come back. Some connections timed out.
+The hosts' traffic had not risen before, and no records were being saved. So we take the cause to be outside the machines, but have not found it.
+
+- **The site came back by itself.** 73 memberships expired, and 27 desktops stalled for over 10 s, the longest for 16 s. No desktop outside the stalls had a stall of over 3.4 s.
+- **One guest was hung up on.** Its host lost its links to the disk's peer, and its membership. Another host took the disk over while writes were unanswered, and the daemon then closes the connection.
+  That desktop was ready 189 s after its power-on, the longest of all.
+- **The age of 52 s is doubtful.** On one host the gauge went from under 10 s to 45 between two samples 2 s apart, and no write ages so fast. We suppose that a peer that takes over counts a copy
+  which its owner had already logged. We have not traced that, so the figure stands.
+
+### The drain fills etcd
+
+The drain took about a minute, with nothing left to log. From 970 to 1,000 s one of etcd's machines, of one core each, had no idle time, and 275 memberships expired. The network was quiet, and the last desktop was ready.
+Disks did not go round as in the second run: none passed epoch 8. We have not tried etcd on larger machines.
+
+### Why the last were last
+
+| Desktops | Count | Median wait, s | The slowest 1%, s |
+|---|--:|--:|--:|
+| Booting at some time between 68 and 165 s, which spans both stalls | 642 | 38.4 | 107 |
+| All others | 3,358 | 17.6 | 73.9 |
+| Of those, with under 0.25 cores stolen from their own machine and from their peer's | 1,578 | 15.6 | 19.5 |
+
+These are the 3,358. Each cell is the median wait in seconds, and the count. In brackets is the second run's, before its detours.
+
+| Cores stolen from its own machine | From its peer's: under 0.25 | 0.25 to 1 | Over 1 |
+|---|--:|--:|--:|
+| Under 0.25 | **15.6**, 1,578 (15.3) | 17.8, 396 (17.3) | 23.1, 150 (21.3) |
+| 0.25 to 1 | 21.4, 519 (20.9) | 23.2, 136 (23.6) | 30.4, 88 (28.8) |
+| Over 1 | 36.1, 345 (33.9) | 35.3, 105 (38.5) | 46.0, 41 (42.4) |
+
+Like cells are within a tenth of the second run's, although the processors are slower.
+
+- **A fault,** though not one of ours: 39 of the 40 slowest booted during the stalls of the network.
+- **A slower machine.** 27 of the 40 had lost over a core, against 18% of all desktops. Outside the stalls, all of the 40 slowest had.
+- **Waiting for others.** Writes, which wait for a peer, are 62 s of the slowest desktops' mean of 99.
+- **More work** played no part. Every machine had 66 or 67 desktops, and 0.35 of the 8,682 GB read were waited for from another host.
+
+### A wrong guess in this run
+
+A first table said that all was never logged. Each machine had saved its record as its own desktops ended, before their last writes were logged. Records must be saved after the drain.
+
+## What stands in the way of twice the limit
+
+Twice the limit is 15.1 s, and the slowest 1% wait 89 s. The machines are three quarters idle and the array is 27% busy, so desktops wait for wake-ups and round trips, and not for work.
+
+| What stands in the way | The slowest 1% without the desktops that met it, s | The measurement |
+|---|--:|---|
+| 1. Stalls of the network | 73.9 | Desktops that met one waited 38.4 s in the median, and the others 17.6. Every write waits for its peer |
+| 2. Stolen cores, as well | 19.5 | With over a core stolen from their own machine, the median's reads take 18.7 s and not 6.7, and its writes 17.6 s and not 8.7. In the second run's traces a wake-up's mean went from 46 µs to 344 |
+| 3. The cost of each request on a quiet pair | | The median there is 15.6 s. Its writes take 8.7 s, which is near their round trips. Its reads take 6.7 s: the run's typical read takes 150 µs, and the limit allows 21 |
+
+Those figures pick desktops from one run. We have not measured hosts that own their cores, or a real network.
+
+Even there, the third would remain, and it is the one in our hands. In [the traces](#what-a-request-waits-for), 95 of a hit's 105 µs pass on its way to the daemon and back.
+So the next gain is a front end with fewer wake-ups, such as [vhost-user-blk](hits-skip-the-driver.md#the-options). A faster network would lower the limit too, and make the reads' share larger.
+
+Whether logging now survives an array that is slow for everybody is still to be shown at this size. That needs a run with the array's link capped below the 330 MB/s that the storm writes.
