@@ -85,9 +85,27 @@ The missing fact was that **a lost path gives no answers, and a slow one gives s
 | **For as long as that answer took** | 8%; 0 | 8%; 0 | 9%; 0 | 19%; 0 |
 
 A review feared that a host whose path alone is slow would now never take a detour. With requests of 3 s or more, its oldest write went from 9 s to 10, and heeding two prompt helpers in a row changed nothing.
-With requests of 1 or 2 s it is 11 or 15 s, before as after. That is a known issue.
+With requests of 1 or 2 s it was 11 or 15 s, before as after, until [races](#a-path-that-alone-is-slow).
 
 We also thought of counting any answer as proof of a path. But a host whose writes alone hang, or only one folder's, would then never take a detour.
+
+## A path that alone is slow
+
+A batch takes five requests in turn. At 2 s each, none waited long enough for a hedge, and writes stayed unlogged for 15 s. A shorter silence would have brought back the detours of a full link.
+The missing fact was **whether other hosts are quick,** and a hedge can't tell that, since it starts 2 s late. So after a slow answer, a new request goes both ways at once, every 4 s.
+If a helper answers in a quarter of that slow answer's time, twice in a row, a detour begins. It lasts until the own path's copy of that request returns, and then the next request races.
+
+| The oldest unlogged write of 16 disks, s, if each request takes | 1 s | 1.5 s | 2 s | Helpers' share on an array that is slow for all |
+|---|--:|--:|--:|--:|
+| No races | 11 | | 15 | 8% |
+| One race at a time, every 2 s | 8 | 9 | 12 | 14% |
+| Every 4 s, and a detour's stuck request counts as a slow answer | 8 | 9 | 12 | 11% |
+| **The same, and every request races between two such detours** | 5 | 5 | 5 | 11% |
+
+We first blamed the 12 s on hedges, which begin at just 2 s. A trace showed that disks fell into step with the detours, and sent each request in the 5 ms between two.
+Sending all requests both ways, with no detour, was not built: a path that is slow because it is narrow would gather copies without bound.
+
+Such a path counts as lost only once a request has stuck for 10 s, so no disk moves because of a race.
 
 ## What is left
 

@@ -2,8 +2,10 @@
 //!
 //! A request that fails or waits too long is *hedged*: it is also sent through a helper. If a helper answers first, new
 //! requests take a *detour* through it until the stuck request returns. A host hedges at most twice a second, and takes no
-//! detour while its own path gives slow answers. So an array that is slow for everybody gets hardly any more to do
-//! (journal/any-path-to-the-array.md).
+//! such detour while its own path gives slow answers. So an array that is slow for everybody gets hardly any more to do.
+//!
+//! A *race* tells whether the own path alone is slow: a new request goes both ways at once. If helpers keep winning by far,
+//! that begins a detour too (journal/any-path-to-the-array.md).
 
 use blockpool_block::{Incarnation, Time};
 use std::time::Duration;
@@ -25,6 +27,12 @@ pub(crate) const RETRY_FAILED_AFTER: Duration = Duration::from_secs(6);
 const RETRY_HUNG_AFTER: Duration = Duration::from_secs(60);
 /// On a detour, a request also goes by the own path once it has been sent through this many helpers in vain.
 const HELPERS_BEFORE_OWN: usize = 3;
+/// The gap after a race, unless a helper has won it by far.
+const RACE_EVERY: Duration = Duration::from_secs(4);
+/// By far is this many times as quickly as the own path's last slow answer.
+const BY_FAR: u32 = 4;
+/// So many such wins in a row are no chance.
+const WINS_FOR_A_DETOUR: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct Paths {
@@ -41,10 +49,18 @@ pub(crate) struct Paths {
     doublings: u32,
     /// The own path has given a slow answer, and the next may take as long. A helper that wins until then wins by chance.
     slow_until: Time,
+    /// How long that answer took.
+    slow_answer: Duration,
+    next_race_at: Time,
+    /// The races in a row that helpers have won by far.
+    wins: u32,
 }
 
 struct Detour {
     since: Time,
+    /// When the request was made that has begun it.
+    stuck_since: Time,
+    is_from_race: bool,
     until: Time,
 }
 
@@ -58,13 +74,14 @@ pub(crate) enum Path {
 pub(crate) struct Tries {
     began: Time,
     sent: Vec<Path>,
+    is_race: bool,
     /// Those of them that have neither answered nor failed.
     pub waiting: Vec<Path>,
 }
 
 impl Tries {
     pub fn new(now: Time) -> Tries {
-        Tries { began: now, sent: Vec::new(), waiting: Vec::new() }
+        Tries { began: now, sent: Vec::new(), is_race: false, waiting: Vec::new() }
     }
 
     fn has_failed(&self, path: Path) -> bool {
@@ -73,9 +90,11 @@ impl Tries {
 }
 
 impl Paths {
-    /// The end of a hang that all hosts share may reach a helper first, so a new detour doesn't count yet.
+    /// The end of a hang that all hosts share may reach a helper first, so a new detour doesn't count yet. Nor is a slow path lost.
     pub fn is_own_lost(&self, now: Time) -> bool {
-        self.detour.as_ref().is_some_and(|detour| now >= detour.since + HEDGE_EVERY)
+        self.detour
+            .as_ref()
+            .is_some_and(|it| now >= it.since + if it.is_from_race { LONGEST_SLOW } else { HEDGE_EVERY })
     }
 
     fn detour(&self, now: Time) -> Option<&Detour> {
@@ -90,7 +109,7 @@ impl Paths {
         let path = match self.detour(now).is_none() && !tries.sent.contains(&Path::Own) {
             true => Path::Own,
             false if tries.waiting.is_empty() || is_in_doubt => self.usual(now, tries, helpers())?,
-            false => return None,
+            false => self.race(now, tries, helpers)?,
         };
         if !tries.sent.contains(&path) {
             tries.sent.push(path);
@@ -107,6 +126,20 @@ impl Paths {
         };
         let has_no_own = self.is_own_lost(now) || tries.has_failed(Path::Own) || tries.sent.is_empty();
         if has_no_own && !tries.sent.contains(&usual) { Some(usual) } else { self.hedge(now, tries, &helpers) }
+    }
+
+    fn race(&mut self, now: Time, tries: &mut Tries, helpers: impl FnOnce() -> Vec<Incarnation>) -> Option<Path> {
+        let is_new = now == tries.began && tries.sent == [Path::Own];
+        // Between two such detours every request races, or some would be left to the slow path.
+        let has_turn = now >= self.next_race_at || self.wins >= WINS_FOR_A_DETOUR;
+        if !is_new || now >= self.slow_until || !has_turn {
+            return None;
+        }
+        let helpers = helpers();
+        let winner = self.usual_helper.filter(|usual| self.wins > 0 && helpers.contains(usual));
+        let helper = winner.or_else(|| Some(helpers[self.turn.checked_rem(helpers.len())?]))?;
+        (self.turn, self.next_race_at, tries.is_race) = (self.turn + 1, now + RACE_EVERY, true);
+        Some(Path::Through(helper))
     }
 
     fn hedge(&mut self, now: Time, tries: &Tries, helpers: &[Incarnation]) -> Option<Path> {
@@ -142,26 +175,40 @@ impl Paths {
         } else if tries.sent.len() > 1 && tries.sent[0] == path && now >= tries.began + SILENCE {
             self.doublings = MOST_DOUBLINGS.min(self.doublings + 1);
         }
+        if tries.is_race {
+            let is_won = path != Path::Own && now.since(tries.began) * BY_FAR <= self.slow_answer;
+            (self.wins, self.next_race_at) = if is_won { (self.wins + 1, now) } else { (0, self.next_race_at) };
+        }
         let Path::Through(helper) = path else {
             self.detour.take_if(|detour| tries.began >= detour.since);
-            if now >= tries.began + HEDGE_EVERY {
-                self.slow_until = self.slow_until.max(now + now.since(tries.began).clamp(SILENCE, LONGEST_SLOW));
-            }
+            self.note_own_answer(now, tries.began);
             return false;
         };
         (self.usual_helper, self.vain_hedges) = (Some(helper), 0);
         let is_only_slow = tries.waiting.contains(&Path::Own) && now < self.slow_until;
-        let begins = tries.sent.contains(&Path::Own) && !is_only_slow && self.detour(now).is_none();
+        let is_from_race = is_only_slow && tries.is_race && self.wins >= WINS_FOR_A_DETOUR;
+        let begins = tries.sent.contains(&Path::Own) && (is_from_race || !is_only_slow) && self.detour(now).is_none();
         if begins {
             let until = now + RETRY_HUNG_AFTER.saturating_mul(1 << self.stuck.min(16));
-            (self.detour, self.stuck) = (Some(Detour { since: now, until }), self.stuck + 1);
+            self.detour = Some(Detour { since: now, stuck_since: tries.began, is_from_race, until });
+            self.stuck += 1;
         }
         begins
     }
 
-    /// The request that began a detour at that time has returned.
-    pub fn handle_return(&mut self, since: Time) {
+    fn note_own_answer(&mut self, now: Time, began: Time) {
+        if now >= began + HEDGE_EVERY {
+            self.slow_answer = now.since(began).min(LONGEST_SLOW);
+            self.slow_until = self.slow_until.max(now + self.slow_answer.max(SILENCE));
+        }
+    }
+
+    /// The request that began a detour at that time has returned, with an answer or without.
+    pub fn handle_return(&mut self, now: Time, since: Time, is_answered: bool) {
         self.stuck -= 1;
-        self.detour.take_if(|detour| detour.since == since);
+        let ended = self.detour.take_if(|detour| detour.since == since);
+        if let Some(detour) = ended.filter(|detour| is_answered && now < detour.stuck_since + LONGEST_SLOW) {
+            self.note_own_answer(now, detour.stuck_since);
+        }
     }
 }

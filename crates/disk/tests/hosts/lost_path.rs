@@ -454,11 +454,30 @@ fn a_host_whose_path_alone_takes_three_seconds_or_more_logs_in_time_through_othe
     }
 }
 
-/// A known issue: no request waits long enough for a helper to be asked.
 #[test]
-#[should_panic(expected = "misses the aim")]
-fn a_host_whose_path_alone_takes_two_seconds_logs_in_time() {
-    let oldest = oldest_write_behind_slow_path(Duration::from_secs(2));
-    assert!(oldest <= 16, "{oldest} s");
-    assert!(oldest <= 10, "{oldest} s misses the aim");
+fn a_host_whose_path_alone_takes_under_three_seconds_logs_in_time() {
+    for millis in [700, 1000, 1500, 1900, 2000, 2100, 2500] {
+        let oldest = oldest_write_behind_slow_path(Duration::from_millis(millis));
+        assert!(oldest <= 10, "{oldest} s behind {millis} ms");
+    }
+}
+
+#[test]
+fn a_lone_disk_logs_in_time_when_its_path_turns_slow_at_once_and_uses_that_path_again_afterwards() {
+    let mut rig = Rig::of(4);
+    let disk = rig.create();
+    let guest = rig.attach(0, disk);
+    let mut errands = 0;
+    for second in 0..90 {
+        match second {
+            10 => _ = rig.path_delays.insert(0, Duration::from_millis(1900)),
+            50 => _ = rig.path_delays.remove(&0),
+            60 => errands = rig.errands,
+            _ => {}
+        }
+        rig.write(guest, second, 1);
+        rig.run(1);
+        assert!(rig.unlogged_blocks(0, disk) <= 10, "at {second} s");
+    }
+    assert!(errands > 0 && rig.errands == errands, "{errands} errands became {}", rig.errands);
 }
