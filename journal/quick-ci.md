@@ -24,6 +24,7 @@ Even perfectly packed, that is 25 minutes. So some work had to get cheaper too.
 |---|---|
 | A redo log's header is compared by position before it is hashed, and the last search for a bad bit is remembered | BLAKE3 had taken 89% of the simulator's time. Most kinds of seed ran 3 to 5 times faster, with the same digest |
 | P-256 certificates in the place of rcgen's default, P-384 | ring has no fast code for P-384, which took about a fifth of the CPU of `interrupted_commands` in a profile. The gain was not timed alone |
+| X25519 for the key exchange, where rustls begins with P-384 | That still took 7% of the same test's CPU in a later profile. The gain was not timed alone |
 | nextest, with a process for each test and a limit for each kind | Test programs no longer wait for each other's slowest test |
 | Parts side by side (`scripts/run-tests`). What has no clock runs at idle priority | Most of the rest |
 | One and a half labs for each core in `interrupted_commands` | 862 s against 929, in one run each. The guess was that it would fill the quarter of the machine that was idle, but that stayed idle |
@@ -47,6 +48,7 @@ The load reaches 300 while torture runs. `make quick` took 2 min 39 s, of which 
 - **Fewer seeds, series or scenes.** Each has found bugs.
 - **Retries.** A fault test that fails once has found a bug, in the product or in itself.
 - **etcd's files in memory.** An fsync takes 0.3 ms here.
+- **Two threads for each etcd** (`GOMAXPROCS`). It took 2,002 samples of a profile in place of 2,112.
 - **Starting `interrupted_commands` at once.** The machine has no idle time while torture runs, so it would only crowd the tests that go by the clock. Not tried.
 
 Going under 20 minutes needs a cheaper `interrupted_commands`. Half of its time is the kernel's, in starting processes and in FUSE.

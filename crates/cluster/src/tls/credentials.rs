@@ -93,10 +93,9 @@ impl Credentials {
         Ok(config)
     }
 
-    #[allow(deprecated, reason = "as for `provider`")]
     fn try_etcd_client(&self) -> Result<ClientConfig, Reason> {
         let (chain, key) = self.identity()?;
-        let mut config = ClientConfig::builder_with_provider(Arc::new(ring::default_provider()))
+        let mut config = ClientConfig::builder_with_provider(Arc::new(etcd_provider()))
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots(&self.ca_pem)?)
             .with_client_auth_cert(chain, key)?;
@@ -134,9 +133,15 @@ fn roots(pem: &str) -> Result<RootCertStore, Reason> {
 }
 
 /// AES-128 comes first: every mirrored and fetched block passes through it.
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, which links inside one site can do without")]
 fn provider() -> Arc<CryptoProvider> {
     use ring::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384};
     let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    Arc::new(CryptoProvider { cipher_suites, ..etcd_provider() })
+}
+
+/// X25519 is as strong as the certificates. rustls would begin with P-384, for which ring has no fast code.
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, which links inside one site can do without")]
+fn etcd_provider() -> CryptoProvider {
+    use ring::kx_group::{SECP256R1, SECP384R1, X25519};
+    CryptoProvider { kx_groups: vec![X25519, SECP256R1, SECP384R1], ..ring::default_provider() }
 }
