@@ -14,6 +14,7 @@ use blockpool_cluster::etcd::Etcd;
 use blockpool_cluster::links::{self, Dial};
 use blockpool_cluster::tls::Gate;
 use blockpool_disk::{EtcdOp, Work};
+use blockpool_figures::ops_of;
 use blockpool_store::Position;
 use futures::FutureExt;
 use rustls::ClientConfig;
@@ -47,6 +48,14 @@ impl BackgroundIo {
             ArrayOp::Write { .. } | ArrayOp::Discard { .. } => self.stats.array_writes += 1,
             _ => self.stats.array_others += 1,
         }
+        self.stats.array_ops += match &op {
+            ArrayOp::Read { range, .. } => ops_of((range.end - range.start) * BLOCK_BYTES as u64),
+            ArrayOp::Write { blocks, .. } | ArrayOp::SaveTrace { blocks, .. } => {
+                ops_of((blocks.len() * BLOCK_BYTES) as u64)
+            }
+            ArrayOp::Close { .. } => 0,
+            _ => 1,
+        };
         let if_silent = match op {
             ArrayOp::Fence { session } => self.fence_agent.clone().zip(Some(session)),
             _ => None,
@@ -76,6 +85,11 @@ impl BackgroundIo {
             FolderOp::Write { .. } => self.stats.array_writes += 1,
             _ => self.stats.array_others += 1,
         }
+        self.stats.array_ops += match &op {
+            FolderOp::Write { payload, .. } => ops_of(payload.iter().map(|part| part.bytes().len() as u64).sum()),
+            // A read may ask for more than its file has, so the rest is counted with the answer.
+            _ => u64::from(!matches!(op, FolderOp::Close { .. })),
+        };
         let array = self.array.clone();
         self.run(async move { Event::Folder { tag, result: array.folder(op).await } })
     }

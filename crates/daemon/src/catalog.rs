@@ -452,7 +452,8 @@ impl Catalog {
             via,
             home_lock: None,
             visit: None,
-            meter: Default::default(),
+            asked_at: crate::clock::now(),
+            tap: Default::default(),
             _opening,
         }
     }

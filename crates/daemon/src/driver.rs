@@ -13,7 +13,7 @@ use super::overrun::Overrun;
 use super::process;
 use super::shards::{Layout, Shards};
 use blockpool_array::Outcome;
-use blockpool_block::{ArrayResult, ClusterId, FolderError, Incarnation, Map, Time};
+use blockpool_block::{ArrayResult, ClusterId, FolderError, FolderReply, Incarnation, Map, Time};
 use blockpool_cluster::links::{HostStatus, Reads};
 use blockpool_cluster::socket::{Poller, Readiness};
 use blockpool_disk::{EtcdReply, HangUp};
@@ -110,7 +110,7 @@ impl Driver {
             errands: Errands::new(FIRST_ERRAND..),
             next_review: now,
             next_tidy: now + TIDY_INTERVAL,
-            activity: Activity::new(clock::now()),
+            activity: Activity::new(clock::now),
             overrun: Overrun::new(memory_bytes),
             withheld_bytes: (0, 0),
             about: About {
@@ -194,7 +194,7 @@ impl Driver {
     fn review(&mut self, now: Time) {
         self.errands.end_abandoned().for_each(|input| self.host.handle(now, input));
         self.shards.review_clients(|disk| self.host.known_head(disk).map(|head| head.attachments));
-        self.activity.review(now, || Reads::of(&self.host.status()));
+        self.activity.review(|| Reads::of(&self.host.status()), || self.host.oldest_unlogged());
         let probes = self.array_watch.poll_probes(now, || self.shards.probes());
         probes.into_iter().for_each(|probe| self.background.probe(probe));
         if let Some(session) = self.background.array.session_of_dead_writer() {
@@ -244,6 +244,7 @@ impl Driver {
             Output::KeepRecord { tag, disk, position } => self.background.keep_record(tag, disk, position),
             Output::Compute { tag, work } => self.background.compute(tag, work),
             Output::Finished { tag, result } => self.errands.handle_finished(tag, *result),
+            Output::Awaited { disk, cause, blocks } => self.activity.note_wait(disk, cause, blocks),
             Output::Left => {
                 if let Phase::Leaving(waiting) = &mut self.phase {
                     waiting.drain(..).for_each(|waiter| waiter.send(()).unwrap_or(()));
@@ -257,7 +258,7 @@ impl Driver {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Client(stream, mut client) if matches!(self.phase, Phase::Serving) => {
-                client.export.meter = self.activity.meter(clock::now(), &client.export.name, client.export.disk());
+                self.activity.admit(&mut client.export);
                 if let Err(error) = self.shards.add_client(stream, *client) {
                     tracing::warn!(%error, "turning a client away");
                 }
@@ -288,6 +289,9 @@ impl Driver {
                 self.at_array.remove(&tag);
                 self.array_watch.handle_folder_answer(clock::now(), tag, &result);
                 self.background.stats.array_errors += u64::from(!matches!(result, Ok(_) | Err(FolderError::Missing)));
+                if let Ok(FolderReply::Bytes(bytes)) = &result {
+                    self.background.stats.array_ops += blockpool_figures::ops_of(bytes.len() as u64) - 1;
+                }
                 self.tell_host(Input::Folder { tag, result: result.map(blockpool_array::uncounted) });
             }
             Event::Computed { tag } => self.tell_host(Input::Computed { tag }),
@@ -324,6 +328,13 @@ impl Driver {
                 _ = operator.send(());
             }
             Event::Holds(blocks, operator) => drop(operator.send(self.host.holds(&blocks))),
+            Event::Attaching { token, began } => self.activity.note_attach(token, began),
+            Event::Records(upto, asker) => {
+                self.catch_up_with_hits();
+                let (reads, array_ops) = (Reads::of(&self.host.status()), self.background.stats.array_ops);
+                _ = asker.send(self.activity.take_records(upto, reads, array_ops));
+            }
+            Event::RecentUsage(disk, asker) => drop(asker.send(self.activity.recent_usage(disk))),
             Event::Linger(asker) => {
                 if let Phase::Serving = self.phase {
                     self.phase = Phase::Lingering;
@@ -382,7 +393,7 @@ impl Driver {
                 .health(clock::now())
                 .with_lost_writes(&self.background.array.volumes_awaiting_reboot()),
             sessions: self.background.array.own_sessions(),
-            traffic: self.activity.traffic(clock::now()),
+            traffic: self.activity.traffic(),
             recent_reads: self.activity.recent_reads(Reads::of(&host)),
             host,
         };

@@ -6,6 +6,8 @@
 use super::acceptor::{Heard, accept_forever};
 use super::access::{Access, Transport};
 use super::catalog::{Catalog, RETRY_PAUSE};
+use super::clock;
+use super::history::History;
 use super::home_locks::HomeLocks;
 use super::mailbox::{Event, Mailbox};
 use super::migrations::Migrations;
@@ -13,7 +15,7 @@ use super::opened::Opened;
 use super::users::{LocalClient, Note, Route, Stage, Users};
 use super::waiting_room::Asker;
 use blockpool_array::Array;
-use blockpool_block::{AttachmentName, DiskId, Incarnation};
+use blockpool_block::{AttachmentChange, AttachmentName, DiskId, Incarnation};
 use blockpool_cluster::links::{self, Answer, Caller, Question, Reading, TokenUser};
 use blockpool_cluster::pins::is_plain;
 use blockpool_cluster::socket::Established;
@@ -45,6 +47,7 @@ pub struct Handshakes {
     pub array: Array,
     pub home_locks: HomeLocks,
     pub users: Users,
+    pub history: History,
     pub migrations: Arc<Migrations>,
     /// That of the client which this copy serves, at the Unix socket.
     pub process: Option<LocalClient>,
@@ -120,7 +123,7 @@ impl Handshakes {
                 tokio::spawn(async move { array.withdraw(&volumes).await });
                 self.status(&exports, self.users.idle()).await
             }
-            Question::Disk(disk, command) => self.mailbox.command(disk, *command).await.map(Box::new).map(Answer::Disk),
+            Question::Disk(disk, command) => self.command(disk, *command).await.map(Box::new).map(Answer::Disk),
             Question::Expect(disk) => {
                 self.catalog.expect(*disk);
                 Some(Answer::Noted)
@@ -162,6 +165,8 @@ impl Handshakes {
                 Err(error) => Err(error.to_string()),
             })),
             Question::SeesVisit(visit) => Some(Answer::SeesVisit(self.array.sees_visit(visit).await)),
+            Question::Digest(span) => self.history.digest(span).await.map(Box::new).map(Answer::Digest),
+            Question::Figures(disk) => self.history.figures(disk).await.map(Box::new).map(Answer::Figures),
             Question::Refuse(revoked) => {
                 self.gate.revoke(revoked);
                 Some(Answer::Noted)
@@ -171,6 +176,17 @@ impl Handshakes {
                 self.mailbox.ask(Event::Leave).await.map(|()| Answer::Left)
             }
         }
+    }
+
+    /// Only an attach begins a boot. A guest that reconnects, migrates or is resumed has booted before.
+    async fn command(&self, disk: DiskId, command: Command) -> Option<Result<blockpool_disk::Outcome, CommandError>> {
+        let Command::ChangeAttachments { change: AttachmentChange::Attach(attachment), .. } = command else {
+            return self.mailbox.command(disk, command).await;
+        };
+        let began = clock::now();
+        let outcome = self.mailbox.command(disk, command).await?;
+        self.mailbox.post(Event::Attaching { token: attachment.token, began });
+        Some(outcome)
     }
 
     /// A client may reconnect to a snapshot's plain name at any time, so no later snapshot gets it unasked (R33). The
@@ -247,11 +263,13 @@ impl Handshakes {
     }
 
     async fn look_up(&mut self, name: &str) -> Result<(ExportInfo, Opened), String> {
+        let asked_at = clock::now();
         if name.contains('/') && is_plain(name) {
             Box::pin(self.remember_reader(name)).await?;
         }
         let asker = self.socket.map(|socket| Asker { socket, heard: &self.heard });
         let (mut info, mut opened) = self.catalog.open_for(name, asker).await?;
+        opened.asked_at = asked_at;
         if let Some(home) = opened.home() {
             opened.home_lock = Some(self.home_locks.take(home).await?);
         }

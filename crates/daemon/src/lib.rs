@@ -24,6 +24,7 @@ mod former_owners;
 mod generation;
 mod handshakes;
 mod heap;
+mod history;
 mod home_locks;
 mod idle_users;
 mod image_list;

@@ -1,5 +1,6 @@
 //! Joining the cluster, and leaving it.
 
+use super::activity::Upto;
 use super::addresses::Addresses;
 use super::background_io::BackgroundIo;
 use super::catalog::Catalog;
@@ -10,6 +11,7 @@ use super::fence_agent::{self, FenceAgent};
 use super::former_owners::FormerOwners;
 use super::generation::Generation;
 use super::handshakes::Handshakes;
+use super::history::History;
 use super::home_locks::HomeLocks;
 use super::lingering::linger;
 use super::listeners::Listeners;
@@ -131,7 +133,10 @@ pub async fn start(
         Catalog::new(etcd.clone(), mailbox.clone(), me.host, matches!(config.array, ArrayConfig::Files { .. }));
     let home_locks = HomeLocks::new(array.clone());
     tokio::spawn(idle_users::look_after(users.clone(), home_locks.clone(), etcd.clone(), me.host));
+    let history = History::beside(&host.nbd_socket, mailbox.clone());
+    tokio::spawn(history.clone().keep());
     let handshakes = Handshakes {
+        history: history.clone(),
         mailbox: mailbox.clone(),
         catalog,
         array: array.clone(),
@@ -168,6 +173,7 @@ pub async fn start(
         membership,
         presence,
         tracer,
+        history,
         own_revocation: tokio::spawn(revocations.follow()),
         nbd,
         nbd_socket: host.nbd_socket.clone(),
@@ -382,6 +388,7 @@ struct Departure {
     membership: Membership,
     presence: Presence,
     tracer: Tracer,
+    history: History,
     own_revocation: JoinHandle<()>,
     nbd: JoinSet<()>,
     nbd_socket: PathBuf,
@@ -414,6 +421,7 @@ impl Departure {
             self.membership.leave(),
             self.presence.end(),
             self.tracer.leave_last_trace(),
+            timeout(PROBE_TIMEOUT, self.history.save(Upto::EndOfPeriod)),
             end_sessions(&self.array),
             sleep(LAST_WORDS)
         );

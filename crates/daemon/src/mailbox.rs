@@ -1,19 +1,22 @@
 //! How other threads reach the one that owns the host.
 
+use super::activity::{Records, Upto};
 use super::array_watch::{Probe, Probed};
 use super::errands::{BlockAsker, CommandAsker};
 use super::metrics::Snapshot;
 use super::opened::Opened;
 use blockpool_array::Outcome;
-use blockpool_block::{CellMembers, DiskId, Fingerprint, FolderResult, Image, Token};
+use blockpool_block::{CellMembers, DiskId, Fingerprint, FolderResult, Image, Time, Token};
 use blockpool_cluster::links::{Dial, Greeted};
 use blockpool_cluster::socket::Established;
 use blockpool_disk::{Command, CommandError, EtcdReply, Head};
+use blockpool_figures::Usage;
 use blockpool_nbd::Negotiated;
 use rustix::event::{EventfdFlags, eventfd};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 use tokio::sync::oneshot;
 
 /// Each is the end of something that was asked for or accepted, so the mailbox needs no bound of its own.
@@ -50,6 +53,14 @@ pub enum Event {
     Warm(Image, oneshot::Sender<()>),
     ImageChecked(Image, oneshot::Sender<()>),
     Holds(Vec<Fingerprint>, oneshot::Sender<Vec<bool>>),
+    /// An attach that came at this time has just been answered, though perhaps only with a reason to try again.
+    Attaching {
+        token: Token,
+        began: Time,
+    },
+    /// What has been measured since the last time.
+    Records(Upto, oneshot::Sender<Records>),
+    RecentUsage(DiskId, oneshot::Sender<Option<(Duration, Usage)>>),
     /// The host is about to leave. Answered at once, with whether a disk still has a client here.
     Linger(oneshot::Sender<bool>),
     /// Answered once nothing depends on this host.

@@ -1,12 +1,12 @@
 //! What a handshake hands to the driver.
 
 use super::access::{Access, Transport};
-use super::activity::Meter;
 use super::home_locks::HomeLock;
 use super::users::Visit;
-use blockpool_block::{DiskId, Volume, VolumeName};
+use blockpool_block::{DiskId, Time, Volume, VolumeName};
 use blockpool_cluster::links::Content;
 use blockpool_disk::Aspect;
+use blockpool_figures::Tap;
 use blockpool_host::Export;
 use blockpool_nbd::Context;
 use blockpool_store::Snapshot;
@@ -24,8 +24,10 @@ pub struct Opened {
     pub via: Transport,
     pub home_lock: Option<HomeLock>,
     pub visit: Option<Visit>,
-    /// The driver replaces it with its export's.
-    pub meter: Arc<Meter>,
+    /// When its client asked for it.
+    pub asked_at: Time,
+    /// The driver replaces it with one on its export's meter.
+    pub tap: Tap,
     pub _opening: Opening,
 }
 

@@ -41,7 +41,8 @@ pub fn negotiated(disk: u64, access: Access, via: Transport) -> Negotiated<Opene
         snapshots: Vec::new(),
         home_lock: None,
         visit: None,
-        meter: Default::default(),
+        asked_at: Default::default(),
+        tap: Default::default(),
         _opening: Default::default(),
     };
     let info = ExportInfo { size_bytes: DISK_BYTES, read_only: false, multi_conn: true };

@@ -41,6 +41,7 @@ mod runtime;
 mod state;
 
 pub use dispatch::Disks;
+pub use interface::cause::Cause;
 pub use interface::client::{Aspect, ConnectionId, Export, HangUp, Reply, Request, RequestId, blocks_of};
 pub use interface::command::{Command, CommandError, Outcome, Prospect, Trouble};
 pub use interface::config::{Config, USUAL_LOG_INTERVAL};

@@ -5,7 +5,7 @@ use blockpool_block::{
     ArrayOp, ArrayResult, Block, BlockRange, CellMembers, DiskId, FolderOp, FolderResult, Image, Incarnation, SessionId,
 };
 use blockpool_disk::{
-    Command, CommandError, ConnectionId, EtcdOp, EtcdReply, HangUp, Outcome, Reply, Request, RequestId, Work,
+    Cause, Command, CommandError, ConnectionId, EtcdOp, EtcdReply, HangUp, Outcome, Reply, Request, RequestId, Work,
 };
 use blockpool_hits::HitReader;
 use blockpool_store::Position;
@@ -161,6 +161,13 @@ pub enum Output {
     Finished {
         tag: u64,
         result: Box<Result<Outcome, CommandError>>,
+    },
+    /// For the operator's figures: the disk's open requests have waited for this, which has brought so many blocks.
+    /// It comes before their replies. The disk may be one that doesn't exist.
+    Awaited {
+        disk: DiskId,
+        cause: Cause,
+        blocks: usize,
     },
     /// After `Leave`: nothing depends on this host any more.
     Left,

@@ -24,6 +24,12 @@ pub enum Output {
         tag: u64,
         blocks: Vec<Option<Block>>,
     },
+    /// For the operator's figures: a part of this reader's read has waited for so many blocks. Its `Found` comes later.
+    Awaited {
+        reader: u64,
+        is_from_array: bool,
+        blocks: usize,
+    },
     /// Answers `survey_image`.
     Surveyed {
         tag: u64,
@@ -91,6 +97,10 @@ impl Io {
 
     pub fn reply(&mut self, tag: u64, blocks: Vec<Option<Block>>) {
         self.outputs.push_back(Output::Found { tag, blocks });
+    }
+
+    pub fn report_wait(&mut self, reader: u64, is_from_array: bool, blocks: usize) {
+        self.outputs.push_back(Output::Awaited { reader, is_from_array, blocks });
     }
 
     pub fn report_survey(&mut self, tag: u64, survey: Survey) {

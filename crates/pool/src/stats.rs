@@ -59,6 +59,10 @@ pub struct Stats {
     pub local_copy_bytes: u64,
     /// The part of both that is kept because images' boots read it.
     pub resident_bytes: u64,
+    /// The most that this may be, beside the present logs. It is 0 from a host that is too old to say.
+    pub resident_limit_bytes: u64,
+    /// Whether the last round of pulling boots has left blocks out for lack of that room.
+    pub lacks_room_for_boots: bool,
     pub map_bytes: u64,
     pub directory_bytes: u64,
     /// See [`Store::dedup_ratio`](blockpool_block::Store::dedup_ratio).

@@ -9,12 +9,11 @@ mod hello;
 mod operator;
 mod readers;
 mod table;
-mod traffic;
 
+pub use blockpool_figures::{ExportTraffic, Reads, Tally, Traffic};
 pub use frame::Splitter;
 pub use health::{ArrayHealth, Trouble};
 pub use hello::{Caller, Greeted, Lane, answer, dial, is_other_version};
-pub use operator::{Answer, HostClient, HostStatus, Question, TokenUser, serve_operator};
+pub use operator::{Answer, DiskFigures, HostClient, HostStatus, Question, TokenUser, serve_operator};
 pub use readers::{Content, Reader, Reading};
 pub use table::{Dial, LinkStats, Links};
-pub use traffic::{ExportTraffic, Reads, Tally, Traffic};

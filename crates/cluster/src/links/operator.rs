@@ -4,12 +4,12 @@ use super::frame::{read_json, write_json};
 use super::health::ArrayHealth;
 use super::hello::{CallFor, greet};
 use super::readers::Reader;
-use super::traffic::{ExportTraffic, Reads};
 use crate::tls::{Credentials, Serial};
 use blockpool_block::{
     ClusterId, DiskId, DiskRecord, Fingerprint, Image, Incarnation, SessionId, Sight, Token, VisitId, Volume,
 };
 use blockpool_disk::{Command, CommandError, Outcome};
+use blockpool_figures::{Boot, Digest, ExportTraffic, Reads, Span, Usage};
 use blockpool_host::DiskBoot;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
@@ -60,6 +60,15 @@ impl HostStatus {
     pub fn has_opened(&self, session: SessionId) -> bool {
         self.sessions.iter().any(|own| own.contains(&session))
     }
+}
+
+/// What one host has measured of one disk.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DiskFigures {
+    /// With the time that it is of: the last five to ten minutes, or since its first client came. None if it has had
+    /// no client lately.
+    pub recent: Option<(Duration, Usage)>,
+    pub last_boot: Option<Boot>,
 }
 
 /// Who uses a token, as far as its host can tell (R34).
@@ -118,6 +127,9 @@ pub enum Question {
     Boots(DiskId),
     /// Does the directory that this host uses as the array have this visit (R19)?
     SeesVisit(VisitId),
+    /// This host's part of a report.
+    Digest(Span),
+    Figures(DiskId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -135,6 +147,8 @@ pub enum Answer {
     Inspected(Result<(), String>),
     Boots(Vec<DiskBoot>),
     SeesVisit(Sight),
+    Digest(Box<Digest>),
+    Figures(Box<DiskFigures>),
     /// The question is from a later release.
     NotUnderstood,
 }
@@ -241,6 +255,16 @@ impl HostClient {
     pub async fn sees_visit(&self, visit: VisitId) -> io::Result<Sight> {
         let Answer::SeesVisit(sees) = self.ask(Question::SeesVisit(visit)).await? else { return Err(wrong_answer()) };
         Ok(sees)
+    }
+
+    pub async fn digest(&self, span: Span) -> io::Result<Digest> {
+        let Answer::Digest(digest) = self.ask(Question::Digest(span)).await? else { return Err(wrong_answer()) };
+        Ok(*digest)
+    }
+
+    pub async fn figures(&self, disk: DiskId) -> io::Result<DiskFigures> {
+        let Answer::Figures(figures) = self.ask(Question::Figures(disk)).await? else { return Err(wrong_answer()) };
+        Ok(*figures)
     }
 
     pub async fn image_checked(&self, image: Image) -> io::Result<()> {

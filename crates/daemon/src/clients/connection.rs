@@ -56,7 +56,7 @@ pub struct Connection {
 impl Connection {
     pub fn new(opened: &mut Opened, mut transmission: Transmission, socket: Socket) -> Connection {
         let disk = opened.disk();
-        transmission.meter = opened.meter.clone();
+        transmission.tap = std::mem::take(&mut opened.tap);
         let (socket, unread, pause) = (Some(socket), Vec::new(), Pause::NeedsBytes);
         Connection {
             export: opened.name.clone(),
@@ -213,6 +213,7 @@ impl Connection {
             self.deaf = true;
             outbox.discard();
         }
+        self.transmission.tap.note_sent();
         // What TLS has encrypted and could not send is still in memory.
         if self.deaf || !self.socket.as_ref().is_some_and(Socket::is_holding_back) {
             self.transmission.free_sent_replies(shared);

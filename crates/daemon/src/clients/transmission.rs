@@ -9,17 +9,16 @@ use super::long_read::{LongRead, Room};
 use super::outbox::Outbox;
 use super::overhead::Overhead;
 use crate::access::Access;
-use crate::activity::Meter;
 use crate::clock;
 use crate::metrics::RequestStats;
 use blockpool_block::{BLOCK_BYTES, Block, Time};
 use blockpool_disk::{self as disk, Aspect, ConnectionId, Reply, RequestId, blocks_of};
+use blockpool_figures::{Op, Tap};
 use blockpool_host::{HitReader, Hits, Input};
 use blockpool_nbd::{Command, Errno, ExportInfo, ProtocolError, Refusal, ReplyStyle, Request};
 use slab::Slab;
 use std::borrow::Cow;
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 /// Bounds the replies that no budget counts, such as errors, for a client that doesn't read them.
 const MAX_OUTBOX_PARTS: usize = 4096;
@@ -139,7 +138,7 @@ pub struct Transmission {
     reads: Share,
     writes: Share,
     pub outbox: Outbox,
-    pub meter: Arc<Meter>,
+    pub tap: Tap,
     pub hits: HitReader,
 }
 
@@ -170,7 +169,7 @@ impl Transmission {
             reads: Share::default(),
             writes: Share::default(),
             outbox: Outbox::default(),
-            meter: Arc::default(),
+            tap: Tap::default(),
             hits: HitReader::default(),
         }
     }
@@ -526,6 +525,7 @@ impl Transmission {
 
     fn open(&mut self, request: Request, arrived: Time) -> Piece {
         self.read_bytes += if request.command.is_reading() { request.length.into() } else { 0 };
+        self.tap.arrive(arrived);
         let open = self.open.insert(Open {
             request,
             arrived,
@@ -552,9 +552,15 @@ impl Transmission {
         }
         let Open { request, arrived, failure, .. } = self.open.remove(open);
         stats.record(&request, now.since(arrived));
-        self.meter.record(&request, now.since(arrived));
+        let (op, bytes) = match request.command {
+            Command::Read => (Op::Read, request.length),
+            Command::Write => (Op::Write, request.length),
+            Command::Flush => (Op::Flush, 0),
+            command => (if command.changes_content() { Op::Write } else { Op::Other }, 0),
+        };
+        self.tap.answer(op, bytes, arrived, now);
         if request.command.changes_content() && failure.is_none() && matches!(self.access, Access::Writer(_)) {
-            self.meter.record_arrival_of_write(arrived);
+            self.tap.note_write_of_current_token(arrived);
         }
         match failure {
             Some(Failure::Unreadable) => self.refuse(request.cookie, Errno::IO, "the array could not be read", stats),
@@ -568,7 +574,7 @@ impl Transmission {
 
     fn refuse(&mut self, cookie: u64, errno: Errno, message: &str, stats: &mut RequestStats) {
         stats.errors += 1;
-        self.meter.record_error();
+        self.tap.note_error();
         let mut reply = Vec::new();
         self.style.error(cookie, errno, message, &mut reply);
         self.outbox.push_error(reply);

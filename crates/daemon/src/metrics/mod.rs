@@ -55,6 +55,8 @@ pub struct BackgroundStats {
     pub array_reads: u64,
     pub array_writes: u64,
     pub array_others: u64,
+    /// Of all three kinds, with each started 64 KiB as one.
+    pub array_ops: u64,
     pub array_errors: u64,
     pub etcd_failures: u64,
 }

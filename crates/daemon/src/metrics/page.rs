@@ -84,7 +84,7 @@ impl Snapshot {
         let (pool, log) = (&self.status.host.pool, &self.status.host.log);
         let sources = [
             ("local", pool.blocks_from_local + log.blocks_from_local),
-            ("remote", pool.blocks_from_remote + log.blocks_from_remote),
+            ("remote", pool.blocks_from_remote),
             ("array", pool.blocks_from_array + log.blocks_from_array),
             ("zero", pool.blocks_zero),
             ("log", log.blocks_from_log),

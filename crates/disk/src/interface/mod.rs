@@ -1,5 +1,6 @@
 //! The types that go in and come out.
 
+pub(crate) mod cause;
 pub(crate) mod client;
 pub(crate) mod command;
 pub(crate) mod config;

@@ -1,5 +1,6 @@
 //! All that the disks ask of the world around them.
 
+use super::cause::Cause;
 use super::client::{ConnectionId, HangUp, Reply, RequestId};
 use super::command::{CommandError, Outcome};
 use super::etcd::EtcdOp;
@@ -50,6 +51,12 @@ pub enum Output {
         disk: DiskId,
         image: Image,
         range: BlockRange,
+    },
+    /// For the operator's figures: the disk's open requests have waited for this, which has brought so many blocks.
+    Awaited {
+        disk: DiskId,
+        cause: Cause,
+        blocks: usize,
     },
     /// For the pool, whose answer goes to `handle_found`.
     Fetch {

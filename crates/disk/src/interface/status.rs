@@ -80,12 +80,10 @@ pub enum Throttled {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Stats {
     pub blocks_from_log: u64,
-    /// A disk's own blocks. The pool counts those of images.
+    /// A disk's own blocks. The pool counts those of images, and all that come from other hosts.
     pub blocks_from_array: u64,
     #[serde(default)]
     pub blocks_from_local: u64,
-    #[serde(default)]
-    pub blocks_from_remote: u64,
     pub reads_forwarded: u64,
     pub blocks_written: u64,
     pub blocks_mirrored_whole: u64,

@@ -2,6 +2,7 @@
 
 use super::array::Array;
 use super::boots;
+use crate::interface::cause::Cause;
 use crate::interface::output::Output;
 use crate::policy::forecast::{Forecast, OP_BLOCKS};
 use crate::runtime::signal::Finally;
@@ -78,9 +79,7 @@ impl<'a> Loading<'a> {
         self.forecast(|forecast| forecast.note_miss(self.disk.io.now()));
         let before = self.loaded.blocks.len();
         self.take_from_pool().await;
-        if reason == Reason::GuestWaits {
-            self.disk.io.stats().blocks_from_remote += (self.loaded.blocks.len() - before) as u64;
-        }
+        let before = self.note_wait(reason, Cause::OtherHosts, before);
         if self.lacking.is_empty() {
             return self.loaded;
         }
@@ -89,7 +88,17 @@ impl<'a> Loading<'a> {
         if reason == Reason::GuestWaits || self.disk.loads.borrow().has_room_for_guesses() {
             self.take_from_array(reason).await;
         }
+        self.note_wait(reason, Cause::Array, before);
         self.loaded
+    }
+
+    /// Gives the cause the blocks that have come since it had `before`. Returns how many it has now.
+    fn note_wait(&self, reason: Reason, cause: Cause, before: usize) -> usize {
+        let loaded = self.loaded.blocks.len();
+        if reason == Reason::GuestWaits && loaded > before {
+            self.disk.note_wait(cause, loaded - before);
+        }
+        loaded
     }
 
     fn forecast<T>(&self, ask: impl FnOnce(&mut Forecast) -> T) -> Option<T> {

@@ -8,6 +8,7 @@ use super::ask::{REPEAT_AFTER, ask_patiently};
 use super::stored::{Gathering, survey};
 use super::watch;
 use super::witness::look;
+use crate::interface::cause::Cause;
 use crate::interface::head::{Head, Tenure};
 use crate::interface::message::{Answer, Finding, MESSAGE_BLOCKS, Message, Query, Question};
 use crate::runtime::io::Backoff;
@@ -78,7 +79,12 @@ async fn through_owner(disk: &Disk, head: &Head, owner: Incarnation, query: &Que
     }
     disk.io.stats().reads_forwarded += u64::from(matches!(query, Query::Read(_)));
     match ask_patiently(disk, owner, head.epoch, Question::Query(query.clone())).await {
-        Some(Answer::Found(finding)) => return Some(finding),
+        Some(Answer::Found(finding)) => {
+            if let Finding::Blocks(blocks) = &finding {
+                disk.note_wait(Cause::OtherHosts, blocks.len());
+            }
+            return Some(finding);
+        }
         None if !disk.peers.borrow().is_member(owner) => disk.change(|state| state.stuck_at = Some(head.epoch)),
         _ => {}
     }

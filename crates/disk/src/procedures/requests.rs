@@ -5,6 +5,7 @@ use super::queries::{confirm_ownership_since, query, reaches_home_alone, read};
 use super::read_ahead;
 use super::stored::Gathering;
 use super::{hits, snapshots, writes};
+use crate::interface::cause::Cause;
 use crate::interface::client::{ConnectionId, Export, HangUp, Reply, Request, RequestId, blocks_of};
 use crate::interface::head::Switches;
 use crate::interface::message::{Finding, MESSAGE_BLOCKS, Query};
@@ -241,6 +242,7 @@ fn answer_once_confirmed(
         let has_ended = disk.until(|state| state.owner_of(epoch).is_none().then_some(false));
         let is_current = race(confirm_ownership_since(disk, epoch, came).map(|()| true), has_ended);
         let (found, is_current) = futures::future::join(find(disk), is_current).await;
+        disk.note_wait(Cause::Peers, 0);
         let blocks = if is_current { found } else { Box::pin(read(disk, range)).await };
         blocks.map_or(Reply::Failed, Reply::Blocks)
     });

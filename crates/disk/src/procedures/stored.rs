@@ -3,6 +3,7 @@
 use super::array::Array;
 use super::loading::{Loading, Reason, Unchecked, own_blocks};
 use super::{boots, image_copy};
+use crate::interface::cause::Cause;
 use crate::interface::output::Output;
 use crate::state::adopted::Stay;
 use crate::state::disk::Disk;
@@ -92,7 +93,11 @@ impl Gathering {
         if self.is_whole() {
             return;
         }
+        let began = disk.io.now();
         let extents = view.locate(&Array::of(disk), self.range(), Purpose::GuestRead).await;
+        if disk.io.now() > began {
+            disk.note_wait(Cause::Array, 0);
+        }
         boots::note_read(disk, &mut disk.state().boot, &extents);
         let (stay, before) = (disk.state().stay, self.count());
         let needed = self.fill_from_memory(disk, stay, view, extents).into_iter();
@@ -116,6 +121,7 @@ impl Gathering {
         for range in &unwritten {
             if self.lacks_any(range) {
                 let copied = Box::pin(image_copy::read(disk, view, range.clone())).await;
+                disk.note_wait(Cause::Array, copied.len());
                 self.fill(copied.into_iter().map(|(addr, block)| (addr, Some(block))));
             }
         }

@@ -3,6 +3,7 @@
 use super::inherit::{Inheritance, ask_for_rescue, inherit_confirmed, while_telling_holders};
 use super::witness::{look, read_head, witness};
 use super::{array, bookkeeping, detour, home, logging, probe, reopen, reservation};
+use crate::interface::cause::Cause;
 use crate::interface::command::{CommandError, Trouble};
 use crate::interface::head::{Head, Switches, Tenure, VmMarks};
 use crate::interface::message::Message;
@@ -95,6 +96,7 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
     });
     let next = next.await?;
     rename(disk, &head, &next).await?;
+    disk.note_wait(Cause::Takeover, 0);
     disk.io.stats().takeovers += 1;
     disk.io.stats().peers_replaced += u64::from(next.owner() == head.owner() && next.peers() != head.peers());
     disk.state().late_logs = 0;

@@ -3,6 +3,7 @@
 use super::queries::read_as_owner;
 use super::read_ahead;
 use super::stored::is_at_hand;
+use crate::interface::cause::Cause;
 use crate::interface::client::{ConnectionId, Reply, RequestId};
 use crate::interface::status::Throttled;
 use crate::state::connection::Connection;
@@ -44,6 +45,9 @@ pub(crate) fn number(disk: &Disk, state: &mut State) {
         }
         let pending = gather(disk, owner, id, connection);
         if !pending.piece.entries().is_empty() {
+            if was_throttled {
+                disk.note_wait(Cause::Throttling, 0);
+            }
             disk.io.stats().blocks_written += pending.piece.entries().len() as u64;
             owner.allowance.spend(disk.io.now(), pending.piece.bytes());
             owner.stream.number(disk, pending);
@@ -211,7 +215,11 @@ async fn load_base(disk: Disk, epoch: Epoch, addr: BlockAddr, delay: Duration) {
     if let Some(owner) = disk.state().owner_of(epoch) {
         read_ahead::note_need(&disk, owner, &(addr..addr + 1));
     }
+    let began = disk.io.now();
     let block = read_as_owner(&disk, epoch, addr..addr + 1).await.and_then(|mut blocks| blocks.pop());
+    if disk.io.now() > began {
+        disk.note_wait(Cause::OldContent, 0);
+    }
     if let Some(owner) = disk.state().owner_of(epoch) {
         owner.bases.insert(addr, block.map_or(Base::Unreadable, Base::Loaded));
     }

@@ -236,6 +236,7 @@ impl Rig {
             Output::Fetch { tag, fingerprints } => {
                 self.give(host, self.now, move |disks| disks.handle_found(tag, vec![None; fingerprints.len()]));
             }
+            Output::Awaited { .. } => {}
             Output::Compute { tag, work } => {
                 work.run();
                 self.give(host, self.now, move |disks| disks.handle_computed(tag));

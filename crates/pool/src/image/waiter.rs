@@ -1,6 +1,7 @@
 //! One client's wait for some blocks of one page.
 
 use super::map::MapPage;
+use crate::io::Io;
 use crate::message::Need;
 use crate::page::{Mask, bit, indices, rank};
 use crate::stats::Stats;
@@ -42,6 +43,8 @@ pub struct Waiter {
     wanted: Mask,
     /// The wanted blocks that have neither come nor been given up on.
     missing: Mask,
+    /// Those that have come since it began, and those of them that came from the array.
+    awaited: Mask,
     from_array: Mask,
     /// One for each that is wanted. They are held here, since the store may evict them at any moment.
     blocks: Vec<Option<Block>>,
@@ -61,7 +64,7 @@ impl Waiter {
         };
         let mut blocks = Vec::with_capacity(wanted.count_ones() as usize);
         blocks.extend(indices(wanted).map(find));
-        Waiter { client, user, began: now, wanted, missing, from_array: 0, blocks }
+        Waiter { client, user, began: now, wanted, missing, awaited: 0, from_array: 0, blocks }
     }
 
     pub fn client(&self) -> Client {
@@ -85,6 +88,15 @@ impl Waiter {
         self.from_array
     }
 
+    /// Tells the operator's figures what a guest has waited for.
+    pub fn report(&self, io: &mut Io) {
+        for (is_from_array, mask) in [(false, self.awaited & !self.from_array), (true, self.from_array)] {
+            if mask != 0 && !self.client.is_remote() {
+                io.report_wait(self.user, is_from_array, mask.count_ones() as usize);
+            }
+        }
+    }
+
     pub fn blocks(&self) -> &[Option<Block>] {
         &self.blocks
     }
@@ -104,6 +116,7 @@ impl Waiter {
                 stats.count_awaited(block, from_array & bit(index) != 0);
             }
         }
+        self.awaited |= self.missing & mask;
         self.from_array |= self.missing & mask & from_array;
         self.missing &= !mask;
     }

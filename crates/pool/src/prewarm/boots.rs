@@ -97,6 +97,10 @@ impl Boots {
         !self.is_outdated && matches!(self.state, State::Resting { .. })
     }
 
+    pub fn lacks_room(&self) -> bool {
+        matches!(self.state, State::Resting { is_short: true, .. } | State::Pulling(Round { is_short: true, .. }))
+    }
+
     /// When [`Boots::advance`] has work, if no input comes before.
     pub fn due(&self) -> Option<Time> {
         self.next_turn.map(|turn| turn.max(self.quiet.from()))

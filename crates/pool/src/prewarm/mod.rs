@@ -33,6 +33,10 @@ impl Prewarmer {
         self.boots.bytes()
     }
 
+    pub fn lacks_room_for_boots(&self) -> bool {
+        self.boots.lacks_room()
+    }
+
     pub fn is_pulling_boots(&self) -> bool {
         !self.boots.is_done()
     }

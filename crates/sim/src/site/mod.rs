@@ -591,7 +591,7 @@ impl<A> Site<A> {
                 let at = server.driver.work(now, Cost::CLIENT.of(0)) + SOCKET_TIME;
                 self.events.push(at, Event::Notice(Notice::HungUp(connection)));
             }
-            Output::CancelRead { .. } => {}
+            Output::CancelRead { .. } | Output::Awaited { .. } => {}
             other => self.notices.push_back(Notice::Unexpected(format!("{from:?} gave {other:?}"))),
         }
     }

@@ -172,7 +172,7 @@ impl World {
                 self.count("host left in good order");
                 return self.end(id.host.0 as usize);
             }
-            Output::Left | Output::CancelRead { .. } => {}
+            Output::Left | Output::CancelRead { .. } | Output::Awaited { .. } => {}
         }
         Ok(())
     }

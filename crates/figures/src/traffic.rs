@@ -68,7 +68,7 @@ impl Reads {
     pub fn of(blockpool_host::Status { pool, log, .. }: &blockpool_host::Status) -> Reads {
         Reads {
             local: pool.blocks_from_local + pool.blocks_zero + log.blocks_from_log + log.blocks_from_local,
-            remote: pool.blocks_from_remote + log.blocks_from_remote,
+            remote: pool.blocks_from_remote,
             array: pool.blocks_from_array + log.blocks_from_array,
         }
     }
