@@ -27,6 +27,7 @@ pub use disks::discard::Force;
 pub use disks::list::{AttachmentRow, AttachmentState, DiskRow, DiskState, ImageRow, Layout, throttle_words};
 pub use disks::reopen::Acceptance;
 pub use disks::reset::Selection;
+pub use disks::show::{Recent, Requests, ShownDisk};
 pub use disks::snapshots::SnapshotRow;
 pub use hosts::certificates::{CertificateRow, check_holder};
 pub use hosts::leaving::Trust;
@@ -49,7 +50,10 @@ pub use operator::Operator;
 pub(crate) use operator::no_such_disk;
 pub use site::array::init_array;
 pub use site::df::{Df, Space};
+pub use site::figures::{BootRow, Sources, Split, date};
+pub use site::memory::Memory;
 pub use site::recover::{Consent, delete_to_make_room, ensure_is_latest, recover};
+pub use site::report::{Peak, Percentiles, Report, Saved, Timeline};
 pub use site::status::{HostRow, HostState, Problem, Severity, Status, Totals};
 pub use site::top::{DiskLoad, HostLoad, Load, Rate, Sample, Top};
 pub use stored::{

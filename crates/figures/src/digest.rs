@@ -36,7 +36,7 @@ impl Span {
         (self.since / self.step_millis.max(1)).saturating_add(step as u64).saturating_mul(self.step_millis)
     }
 
-    fn step_of(&self, time: UnixMillis) -> u64 {
+    pub fn step_of(&self, time: UnixMillis) -> u64 {
         time.saturating_sub(self.start_of(0)) / self.step_millis.max(1)
     }
 

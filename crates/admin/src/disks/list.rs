@@ -15,7 +15,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 use tokio::time::timeout;
 
-const BOOT_WITHIN: Duration = Duration::from_secs(5);
+pub(crate) const BOOT_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -192,9 +192,7 @@ impl Operator {
     /// In alphabetical order.
     pub async fn list_images(&self) -> Result<Vec<ImageRow>> {
         let (names, survey) = (self.etcd.names().await?, self.contacts.survey().await?);
-        let clients = survey.clients();
-        let mut answering = (*survey.members).clone();
-        answering.retain(|id, _| survey.has_answered(*id));
+        let (clients, answering) = (survey.clients(), survey.answering());
         let row = async |image: Image| {
             // The rest of the listing must not depend on the array.
             let boot =

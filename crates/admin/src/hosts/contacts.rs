@@ -106,12 +106,21 @@ impl Contacts {
     }
 
     async fn status_within(&self, limit: Duration, address: SocketAddr) -> Answer<Arc<HostStatus>> {
-        let ask = async { self.client(address).await?.status().await.map_err(|error| error.to_string()) };
+        self.ask(address, limit, async |client| client.status().await).await.map(Arc::new)
+    }
+
+    pub async fn ask<T, F: Future<Output = std::io::Result<T>>>(
+        &self,
+        address: SocketAddr,
+        limit: Duration,
+        question: impl FnOnce(HostClient) -> F,
+    ) -> Answer<T> {
+        let ask = async { question(self.client(address).await?).await.map_err(|error| error.to_string()) };
         let answer = timeout(limit, ask).await.unwrap_or_else(|_| Err(TIMED_OUT.into()));
         if answer.is_err() {
             self.hang_up(address).await;
         }
-        answer.map(Arc::new)
+        answer
     }
 
     /// Gives how many clients each export has there. A refused connection is no answer: a firewall refuses in the same
@@ -166,6 +175,11 @@ impl Survey {
 
     pub fn has_answered(&self, host: Incarnation) -> bool {
         self.statuses.get(&host).is_some_and(Result::is_ok)
+    }
+
+    /// The members that have answered.
+    pub fn answering(&self) -> LiveHosts {
+        self.members.iter().filter(|(id, _)| self.has_answered(**id)).map(|(id, live)| (*id, live.clone())).collect()
     }
 
     pub fn silent_hosts(&self) -> usize {

@@ -1,6 +1,7 @@
-//! `blockpool df`: what takes room on the array. It reads each disk's folder, and asks no host.
+//! `blockpool df`: what takes room on the array. It reads each disk's folder, and asks the hosts only about memory.
 
 use crate::folders::{Storage, open_at_end};
+use crate::site::memory::Memory;
 use crate::{Operator, SetRow};
 use anyhow::{Context, Result, bail};
 use blockpool_block::{DiskRecord, Folder, FolderError, FolderOp, FolderReply, Image, Map, Volume};
@@ -33,6 +34,7 @@ pub struct Df {
     pub images: Vec<ImageSpace>,
     pub sets: Vec<SetSpace>,
     pub disks: Vec<DiskSpace>,
+    pub memory: Memory,
     /// The disks that the figures leave out, each with the reason.
     pub unread: BTreeMap<String, String>,
 }
@@ -103,7 +105,8 @@ impl Operator {
         let set_of = Map::from_iter(sets.iter().flat_map(|set| set.disks.iter().map(move |disk| (&**disk, &set.name))));
         let bar = self.disk_bar("reading", records.len());
         let reads = stream::iter(Vec::from_iter(records.iter().map(|disk| self.space_patiently(disk))));
-        let spaces: Vec<_> = reads.buffered(DISKS_AT_ONCE).inspect(|_| bar.inc(1)).collect().await;
+        let spaces = reads.buffered(DISKS_AT_ONCE).inspect(|_| bar.inc(1)).collect::<Vec<_>>();
+        let (spaces, memory) = tokio::join!(spaces, self.memory(&images));
         bar.finish_and_clear();
         let (mut disks, mut unread) = (Vec::new(), BTreeMap::new());
         for (name, space) in records.iter().map(|disk| disk.name.to_string()).zip(spaces) {
@@ -138,6 +141,7 @@ impl Operator {
             images,
             sets: sets.iter().map(of_set).collect(),
             disks,
+            memory: memory?,
             unread,
         })
     }

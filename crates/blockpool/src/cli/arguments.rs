@@ -141,11 +141,17 @@ pub enum ClusterCommand {
     /// Each command first says what happens to how many. If one is interrupted, run it again. See docs/desktops.md.
     #[command(subcommand)]
     Desktops(super::desktops::DesktopsCommand),
-    /// Show what takes room on the array, by image, set and disk
+    /// Show what takes room on the array, by image, set and disk, and whether the hosts' memory holds all boots
     ///
     /// LIVE is what a disk has written and still reads, and COMPRESSED is the room that this takes. SNAPSHOTS is what only
     /// those keep. GARBAGE is the rest, with maps and headers. Writes count once they are logged.
     Df(super::df::DfArguments),
+    /// Show how the boots went: their storage wait, the slowest and why, the array's peak, and what the cache saved
+    ///
+    /// A boot is the first five minutes of an attachment. Its wait is the time in which its host had any request of it to
+    /// answer, with the attach. Each host keeps its own figures, so those of a host that is down are lacking until it is
+    /// back. See docs/desktops.md.
+    Report(super::report::ReportArguments),
     /// Show the busiest hosts and disks, live
     ///
     /// Rates and mean latencies are those of the last two seconds. HITS is the share of reads that the array was spared.
@@ -587,6 +593,14 @@ pub enum DiskCommand {
     ///
     /// A disk is clean (closed, and whole on the array), dirty (open), recovering, or waiting (see `blockpool status`).
     List {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Show why a disk is slow: its latencies, where its reads come from, what it waits for, and its last boot
+    Show {
+        /// The disk's name
+        name: String,
         /// Print JSON
         #[arg(long)]
         json: bool,

@@ -2,7 +2,7 @@
 
 use super::print::{self, bytes};
 use anyhow::{Result, bail};
-use blockpool_admin::{Df, Operator, Space};
+use blockpool_admin::{BootInPool, Df, Memory, Operator, Space};
 use clap::Args;
 
 #[derive(Args)]
@@ -45,7 +45,7 @@ fn describe(df: &Df, has_all: bool) -> String {
     let disks = df.disks.iter().filter(|disk| has_all || disk.set.is_none());
     let rows = images.chain(sets).chain(disks.map(|disk| row(&disk.name, "disk".into(), &disk.space)));
     format!(
-        "{}\n\nDisks take {} and images {}. The array has {} free of {}.\nSharing images saves {}, and compression {}.",
+        "{}\n\nDisks take {} and images {}. The array has {} free of {}.\nSharing images saves {}, and compression {}.\n\n{}",
         print::table(["NAME", "KIND", "LIVE", "COMPRESSED", "SNAPSHOTS", "GARBAGE", "STORED"], rows),
         bytes(df.total.stored_bytes),
         bytes(df.images.iter().map(|image| image.stored_bytes).fold(0, u64::saturating_add)),
@@ -53,5 +53,40 @@ fn describe(df: &Df, has_all: bool) -> String {
         bytes(df.array_bytes),
         bytes(df.saved_by_sharing_bytes),
         bytes(df.total.live_bytes.saturating_sub(df.total.compressed_bytes)),
+        describe_memory(&df.memory),
+    )
+}
+
+fn describe_memory(memory: &Memory) -> String {
+    let with = |verdict| memory.hosts.iter().filter(move |host| host.holds_all_boots == verdict);
+    let Some(host) = with(memory.holds_all_boots).min_by_key(|host| host.room_bytes) else {
+        return "No host answers, so nothing is known of their memory.".into();
+    };
+    let (name, kept, room) = (&host.name, bytes(host.boot_bytes), bytes(host.room_bytes.unwrap_or(0)));
+    let some = format!("{} of {} hosts", with(memory.holds_all_boots).count(), memory.hosts.len());
+    let verdict = match memory.holds_all_boots {
+        Some(true) if memory.boots.is_empty() => {
+            format!("No boot is known yet. Each host has room for at least {room} of them.")
+        }
+        Some(true) => {
+            format!("Every host's memory holds all boots. {name} has least room: they take {kept} of its {room}.")
+        }
+        Some(false) => format!(
+            "The boots don't all fit in the memory of {some}, such as {name} with room for {room}. Raise host.memory, or \
+             delete images."
+        ),
+        None => format!(
+            "Whether all boots fit in memory is not known yet: {some} are still loading them, or are too old to say."
+        ),
+    };
+    let boots = memory.boots.iter().filter(|boot| boot.on_hosts_percent < 100).map(|boot| {
+        let boot_in_pool =
+            BootInPool { bytes: boot.bytes, percent: boot.in_pool_percent, percent_on_hosts: boot.on_hosts_percent };
+        format!("Now {}.\n", boot_in_pool.describe(&boot.image))
+    });
+    let (cached, saved) = (bytes(memory.cached_bytes), bytes(memory.saved_by_deduplication_bytes));
+    format!(
+        "{verdict}\n{}The hosts cache {cached}, and deduplication saves them at least {saved} more.",
+        String::from_iter(boots)
     )
 }

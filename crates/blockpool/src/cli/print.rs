@@ -83,14 +83,14 @@ pub fn images(rows: &[ImageRow], as_json: bool) {
 }
 
 pub fn disks(rows: &[DiskRow], as_json: bool) {
+    _ = if as_json { json(&rows) } else { text(&disk_table(rows)) };
+}
+
+pub fn disk_table(rows: &[DiskRow]) -> String {
     let header = [
         "DISK", "SIZE", "IMAGE", "STATE", "OWNER", "PEERS", "EPOCH", "CLIENTS", "DIRTY", "OLDEST", "ATTACHED", "NOTES",
     ];
-    if as_json {
-        json(&rows)
-    } else {
-        text(&table(header, rows.iter().map(disk_cells)))
-    };
+    table(header, rows.iter().map(disk_cells))
 }
 
 fn attachment_cell(AttachmentRow { token, host, state, .. }: &AttachmentRow) -> String {

@@ -29,7 +29,7 @@ const LAST_HOST: usize = HOSTS - 1;
 pub const NOT_STOPPED: &[&str] = &[
     // These only read.
     "status", "top", "image list", "disk list", "disk check", "disk snapshots", "completions", "libvirt xml", "ca list",
-    "disk uri", "desktops list", "df", "upgrade status", "config check",
+    "disk uri", "desktops list", "df", "report", "disk show", "upgrade status", "config check",
     // This changes only libvirt's definition of a VM, in one step.
     "libvirt pin",
     // These write only to a local folder.
