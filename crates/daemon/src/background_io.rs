@@ -3,8 +3,10 @@
 
 use super::addresses::Addresses;
 use super::array_watch::{Probe, Probed};
+use super::clock;
 use super::compute::Compute;
 use super::fence_agent::FenceAgent;
+use super::log_limit::LogLimit;
 use super::mailbox::{Event, Mailbox};
 use super::metrics::BackgroundStats;
 use super::progress::LocalRecords;
@@ -18,7 +20,7 @@ use blockpool_figures::ops_of;
 use blockpool_store::Position;
 use futures::FutureExt;
 use rustls::ClientConfig;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
@@ -34,6 +36,7 @@ pub struct BackgroundIo {
     pub addresses: Addresses,
     pub tls: Arc<ClientConfig>,
     pub gate: Gate,
+    pub missing_volumes: Arc<Mutex<LogLimit>>,
     pub stats: BackgroundStats,
 }
 
@@ -60,7 +63,8 @@ impl BackgroundIo {
             ArrayOp::Fence { session } => self.fence_agent.clone().zip(Some(session)),
             _ => None,
         };
-        let (array, operation) = (self.array.clone(), Operation::from(op));
+        let (array, operation, missing_volumes) =
+            (self.array.clone(), Operation::from(op), self.missing_volumes.clone());
         self.run(async move {
             let outcome = array.run(operation).await;
             match &outcome {
@@ -72,6 +76,12 @@ impl BackgroundIo {
                         tokio::spawn(async move { agent.handle_silence(session).await });
                     }
                 }
+                // Hosts go on loading an image for some seconds after it has been deleted.
+                Outcome::Failed(blockpool_array::Error::NotFound(volume) | blockpool_array::Error::Gone(volume))
+                    if !missing_volumes
+                        .lock()
+                        .expect("nothing panics under this lock")
+                        .is_due(clock::now(), volume) => {}
                 Outcome::Failed(error) => tracing::warn!(%error, "the array failed a request"),
                 _ => {}
             }

@@ -192,6 +192,7 @@ pub async fn start(
         addresses,
         tls: dial_tls,
         gate,
+        missing_volumes: Arc::default(),
         stats: BackgroundStats::default(),
     };
     let (replicas, memory_bytes, sharing) = (config.replicas, usize::try_from(host.memory)?, host.sharing);

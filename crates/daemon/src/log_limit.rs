@@ -1,11 +1,11 @@
-//! Keeps a client that tries again and again from filling the log.
+//! Keeps whatever tries again and again from filling the log.
 
 use blockpool_block::{Map, Time};
 use std::time::Duration;
 
 const ONCE_IN: Duration = Duration::from_secs(60);
 
-/// When each export last had a line of one kind.
+/// When each export, or each volume, last had a line of one kind.
 #[derive(Default)]
 pub struct LogLimit(Map<String, Time>);
 
