@@ -47,7 +47,7 @@ pub fn run(setup: &Setup) -> anyhow::Result<Report> {
     setup.check()?;
     let play = match setup.scenario {
         Scenario::Storm | Scenario::StormSmall | Scenario::StormWide | Scenario::StormDebian => storm::storm,
-        Scenario::StormHead | Scenario::Login | Scenario::Rush => storm::storm,
+        Scenario::StormHead | Scenario::Login | Scenario::Rush | Scenario::Pod | Scenario::PodSmall => storm::storm,
         Scenario::Workday | Scenario::Stream => steady::run,
         Scenario::OwnFiles => work::own_files,
         Scenario::Unaligned => work::unaligned,

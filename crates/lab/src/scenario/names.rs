@@ -20,6 +20,10 @@ pub enum Scenario {
     Login,
     /// The full storm, powering on within 60 s. Needs separate machines
     Rush,
+    /// 12,000 desktops boot on the storm's hosts and array. Needs separate machines
+    Pod,
+    /// 1,600 desktops boot on storm-small's hosts and array
+    PodSmall,
     /// For five minutes every desktop makes 3 reads and 7 writes a second
     Workday,
     /// 16 desktops write twice the pool's size, from front to back
@@ -83,8 +87,8 @@ pub enum Scenario {
 impl Scenario {
     /// Whether it is a boot storm and nothing else.
     pub fn is_plain_storm(self) -> bool {
-        use Scenario::{Login, Rush, Storm, StormDebian, StormHead, StormSmall, StormWide};
-        matches!(self, Storm | StormSmall | StormWide | StormDebian | StormHead | Login | Rush)
+        use Scenario::{Login, Pod, PodSmall, Rush, Storm, StormDebian, StormHead, StormSmall, StormWide};
+        matches!(self, Storm | StormSmall | StormWide | StormDebian | StormHead | Login | Rush | Pod | PodSmall)
     }
 
     pub fn is_storm(self) -> bool {

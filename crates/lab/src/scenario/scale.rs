@@ -57,6 +57,8 @@ impl Scale {
                 ..wide
             },
             Scenario::Rush => Scale { spread_s: 60.0, ..Scale::of(Scenario::Storm) },
+            Scenario::Pod => Scale { desktops: 12_000, ..Scale::of(Scenario::Storm) },
+            Scenario::PodSmall => Scale { desktops: 1_600, ..small },
             Scenario::StormHead => Scale { hosts: 6, desktops: 12, spread_s: 3.0, ..Scale::of(Scenario::Storm) },
             Scenario::Qemu => {
                 // The array only warms the cache.
