@@ -12,11 +12,12 @@ mod round;
 
 use crate::image::Images;
 use crate::message::{ImageList, Message};
+use crate::prefetch::Progress;
 use crate::services::Services;
 use blockpool_block::{Store, Time};
 use boots::Boots;
 use content::Content;
-use quiet::{AFTER_HIT, AFTER_MISS};
+use quiet::{AFTER_DISKS_REQUEST, AFTER_HIT, AFTER_MISS};
 
 pub struct Prewarmer {
     boots: Boots,
@@ -68,9 +69,11 @@ impl Prewarmer {
     }
 
     /// A guest here has read an image.
-    pub fn note_read(&mut self, now: Time, is_miss: bool, is_on_trace: bool) {
-        if is_on_trace {
-            self.boots.quiet.await_boot(now);
+    pub fn note_read(&mut self, now: Time, reader: u64, is_miss: bool, progress: Progress) {
+        match progress {
+            Progress::None => {}
+            Progress::Further => self.boots.quiet.await_boot(now, reader),
+            Progress::Ended => self.boots.quiet.end_boot(now, reader),
         }
         self.boots.quiet.put_off(now, if is_miss { AFTER_MISS } else { AFTER_HIT });
     }
@@ -82,7 +85,7 @@ impl Prewarmer {
 
     /// A disk here needs the array.
     pub fn stand_aside(&mut self, now: Time) {
-        self.boots.quiet.put_off(now, AFTER_MISS);
+        self.boots.quiet.put_off(now, AFTER_DISKS_REQUEST);
         self.content.stand_aside(now);
     }
 

@@ -77,6 +77,33 @@ fn after_every_host_has_restarted_a_desktop_that_differs_hardly_waits_and_little
 }
 
 #[test]
+fn the_reads_that_a_desktop_makes_later_than_the_trace_has_them_are_fetched_too() {
+    let (mut cluster, mut order) = (cluster(), order(0));
+    cluster.boot_and_rest(0, &order);
+    cluster.restart();
+    order[..64].rotate_left(40);
+    let waits = cluster.boot(1, 1, &order[..64]);
+    assert!(waits < 30, "{waits}");
+}
+
+#[test]
+fn on_a_full_array_most_pages_that_the_trace_lacks_are_waited_for_only_once() {
+    let (mut cluster, pages) = (cluster(), order(0));
+    cluster.boot_and_rest(0, &pages);
+    cluster.restart();
+    cluster.bed.array.op_time = Duration::from_micros(300);
+    cluster.boot(1, 1, &pages[..200]);
+    // After each twenty steps the desktop strays into a page, and comes back for two more parts of it.
+    let mut waits = 0;
+    for (steps, stray) in pages[200..600].chunks(20).zip((1 << 23..).step_by(1024)) {
+        cluster.boot(1, 1, &[stray]);
+        cluster.boot(1, 1, steps);
+        waits += cluster.boot(1, 1, &[stray + 48, stray + 112]);
+    }
+    assert!(waits < 20, "{waits} of 40");
+}
+
+#[test]
 fn tools_that_read_only_a_header_do_not_outvote_the_first_boot() {
     let mut cluster = cluster();
     (1..=5).for_each(|reader| _ = cluster.boot_and_rest(reader, &[0]));
