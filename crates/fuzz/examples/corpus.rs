@@ -4,6 +4,8 @@ use blockpool_fuzz::samples;
 
 fn main() -> std::io::Result<()> {
     let targets = [
+        ("vhost_rings", samples::vhost_rings()),
+        ("vhost_messages", samples::vhost_messages()),
         ("nbd_server", samples::nbd_server()),
         ("nbd_client", samples::nbd_client()),
         ("index", samples::index()),

@@ -6,10 +6,12 @@ mod folder;
 mod index;
 mod nbd;
 pub mod samples;
+mod vhost;
 
 pub use folder::{head, map_page, segment};
 pub use index::index;
 pub use nbd::{nbd_client, nbd_server};
+pub use vhost::{vhost_messages, vhost_rings};
 
 use blockpool_array::manifests::Manifest;
 use blockpool_pool::boot_trace;

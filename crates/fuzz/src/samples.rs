@@ -5,6 +5,7 @@ use crate::folder::{STORED_BLOCK, STORED_FRAME, checkpoint, layer};
 use blockpool_array::manifests::Manifest;
 use blockpool_block::{DiskId, DiskRecord, Fingerprint, Image, ImageId, Volume, VolumeId};
 use blockpool_nbd::{Command, ReplyStyle, Request};
+use blockpool_vhost::testing::{DESCRIPTORS, Guest};
 
 fn option(code: u32, data: &[u8]) -> Vec<u8> {
     [b"IHAVEOPT", &code.to_be_bytes()[..], &(data.len() as u32).to_be_bytes(), data].concat()
@@ -26,6 +27,32 @@ pub fn nbd_server() -> Vec<Vec<u8>> {
     let (info, go) = (option(6, b"\0\0\0\x05image\0\x01\0\x03"), option(7, b"\0\0\0\x04disk\0\0"));
     let handshakes = [[list, info, option(1, b"image")].concat(), [start_tls, structured, go].concat()];
     handshakes.map(|options| [&[0, 0, 0, 3], &options[..], &requests].concat()).into()
+}
+
+/// Five kinds of request, once or three times over, and with the first in an indirect table.
+pub fn vhost_rings() -> Vec<Vec<u8>> {
+    let guest = Guest::default();
+    let round = || {
+        (0..).zip([(0, 4096), (1, 512), (4, 0), (8, 20), (13, 16)]).for_each(|(place, (kind, length))| {
+            guest.submit(place, kind, 3, length);
+        });
+        guest.get(DESCRIPTORS, crate::vhost::RING_BYTES)
+    };
+    let rounds = [round(), round(), round()];
+    let mut indirect = rounds[0].clone();
+    indirect[240..256].copy_from_slice([DESCRIPTORS, 4 << 32 | 48].map(u64::to_le_bytes).as_flattened());
+    indirect[260] = 15;
+    vec![rounds[0].clone(), rounds.concat(), indirect]
+}
+
+/// Each kind of message, with each kind of descriptor and two bodies.
+pub fn vhost_messages() -> Vec<Vec<u8>> {
+    let bodies: [[u64; 5]; 2] = [[0, 0, 4096, 0, 0], [4096, 0, 0, 0, 0]];
+    let message = |choice: u8, kind: u32, body: [u64; 5]| {
+        [&[choice], [kind, 9, 40].map(u32::to_ne_bytes).as_flattened(), body.map(u64::to_ne_bytes).as_flattened()]
+            .concat()
+    };
+    (0..3).flat_map(|choice| (1..=40).flat_map(move |kind| bodies.map(|body| message(choice, kind, body)))).collect()
 }
 
 pub fn nbd_client() -> Vec<Vec<u8>> {

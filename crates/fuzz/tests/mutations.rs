@@ -74,6 +74,16 @@ fn nbd_client() {
 }
 
 #[test]
+fn vhost_rings() {
+    fuzz(blockpool_fuzz::vhost_rings, &samples::vhost_rings(), 20_000, 1 << 20);
+}
+
+#[test]
+fn vhost_messages() {
+    fuzz(blockpool_fuzz::vhost_messages, &samples::vhost_messages(), 20_000, 1 << 20);
+}
+
+#[test]
 fn head() {
     fuzz(blockpool_fuzz::head, &samples::head(), 100_000, 1 << 20);
 }
