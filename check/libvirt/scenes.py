@@ -1,6 +1,7 @@
 """Each scene begins and ends with the VM at work on `stage.here`, and runs no blockpool command for it."""
 
 import json
+import re
 import statistics
 from collections.abc import Callable
 
@@ -260,6 +261,35 @@ def growth(stage: Stage) -> None:
     seen = stage.here.virsh("domblkinfo", VM, "vda").succeeds()
     expect(seen.split()[:2] == ["Capacity:", str(1 << 30)], f"QEMU says {seen}")
     stage.migrate()
+
+
+@scene
+def vhost_user(stage: Stage) -> None:
+    """The raw disk, and one that is plugged in, go over vhost-user."""
+    disk = stage.blockpool("libvirt", "xml", "raw", "--vhost-user")
+    stage.here.virsh("destroy", VM).succeeds()
+    shared = "<memoryBacking><access mode='shared'/></memoryBacking>"
+    stage.change_domain(lambda xml: xml.replace("<os>", shared + "<os>"))
+    stage.change_domain(lambda xml: re.sub("<disk.*?</disk>", disk, xml, count=1, flags=re.DOTALL))
+    stage.here.virsh("start", VM).fails("memfd")
+    stage.change_domain(lambda xml: xml.replace("<access ", "<source type='memfd'/><access "))
+    stage.here.virsh("start", VM).succeeds()
+    stage.assert_works()
+    stage.blockpool("disk", "create", "more", "--size", "16MiB")
+    stage.blockpool("libvirt", "plug", VM, "more", "--target", "vdc", "--vhost-user")
+    stage.disks.append("more")
+    stage.assert_works()
+    stage.blockpool("libvirt", "resize", VM, "raw", "--size", "1G")
+    stage.lab("restart", stage.here.name)
+    stage.assert_works()
+    print(stage.here.virsh("snapshot-create-as", VM, "internal").fails())
+    print(stage.here.virsh("blockcopy", VM, "vda", stage.work / "copy", "--transient-job").fails())
+    stage.here.virsh("managedsave", VM).succeeds()
+    stage.assert_detached()
+    stage.here.virsh("start", VM).succeeds()
+    stage.assert_works()
+    for _ in range(3):
+        stage.migrate()
 
 
 @scene

@@ -8,7 +8,7 @@ import shutil
 import signal
 import subprocess
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from hypervisor import Command, Hypervisor, expect, wait_until
@@ -102,6 +102,12 @@ class Stage:
 
     def define(self, host: Hypervisor) -> None:
         host.virsh("define", self.work / f"{VM}.xml").succeeds()
+
+    def change_domain(self, change: Callable[[str], str]) -> None:
+        path = self.work / f"{VM}.xml"
+        path.write_text(change(path.read_text()))
+        for host in self.hosts:
+            self.define(host)
 
     def lab(self, verb: str, *words: object) -> None:
         Command([str(word) for word in [self._programs / "blockpool-lab", verb, self.work / "lab", *words]]).succeeds()

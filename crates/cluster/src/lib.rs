@@ -5,3 +5,4 @@ pub mod links;
 pub mod pins;
 pub mod socket;
 pub mod tls;
+pub mod vhost_paths;

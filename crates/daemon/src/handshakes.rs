@@ -13,7 +13,9 @@ use super::mailbox::{Event, Mailbox};
 use super::migrations::Migrations;
 use super::opened::Opened;
 use super::users::{LocalClient, Note, Route, Stage, Users};
+use super::vhost_sockets::{self, VhostSockets};
 use super::waiting_room::Asker;
+use super::wire::Accepted;
 use blockpool_array::Array;
 use blockpool_block::{AttachmentChange, AttachmentName, DiskId, Incarnation};
 use blockpool_cluster::links::{self, Answer, Caller, Question, Reading, TokenUser};
@@ -22,7 +24,8 @@ use blockpool_cluster::socket::Established;
 use blockpool_cluster::tls::{Gate, Knock, Pass};
 use blockpool_disk::{Command, CommandError};
 use blockpool_host::Export;
-use blockpool_nbd::{DirtyBitmap, ExportInfo, Exports, Handshake, Outcome, Tls};
+use blockpool_nbd::{DirtyBitmap, ExportInfo, Exports, Handshake, Negotiated, Outcome, ReplyStyle, Tls};
+use blockpool_vhost::{Device, Disk};
 use rustls::ServerConfig;
 use std::io;
 use std::net::IpAddr;
@@ -32,7 +35,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
+use tokio::sync::{Mutex, Notify, mpsc};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsStream;
 
@@ -48,6 +51,7 @@ pub struct Handshakes {
     pub home_locks: HomeLocks,
     pub users: Users,
     pub history: History,
+    pub vhost_sockets: VhostSockets,
     pub migrations: Arc<Migrations>,
     /// That of the client which this copy serves, at the Unix socket.
     pub process: Option<LocalClient>,
@@ -79,6 +83,16 @@ impl Handshakes {
             HANDSHAKE_TIMEOUT,
             || listener.accept(),
             |socket, heard| self.clone().greet_unix_client(socket, heard),
+        )
+        .await;
+    }
+
+    pub async fn serve_vhost(self, callers: mpsc::Receiver<vhost_sockets::Caller>) {
+        let callers = Mutex::new(callers);
+        accept_forever(
+            HANDSHAKE_TIMEOUT,
+            || async { Ok(callers.lock().await.recv().await.expect("`self` has a sender")) },
+            |(export, socket), heard| self.clone().greet_vhost_client(export, socket, heard),
         )
         .await;
     }
@@ -125,9 +139,13 @@ impl Handshakes {
             }
             Question::Disk(disk, command) => self.command(disk, *command).await.map(Box::new).map(Answer::Disk),
             Question::Expect(disk) => {
+                for token in self.vhost_sockets.outgrown(&disk) {
+                    self.mailbox.ask(|operator| Event::HangUp(token, operator)).await;
+                }
                 self.catalog.expect(*disk);
                 Some(Answer::Noted)
             }
+            Question::OfferVhost(export) => Some(Answer::Offered(self.vhost_sockets.offer(&export))),
             Question::UserOf(token) => {
                 let has_client = self.mailbox.ask(|operator| Event::HasClient(token, operator)).await?;
                 Some(Answer::User(if has_client { TokenUser::Connected } else { self.users.awaited_user(token) }))
@@ -227,6 +245,23 @@ impl Handshakes {
         self.socket = Some(socket.as_raw_fd());
         self.process = Some(LocalClient::opposite(&socket)?);
         self.greet_client(socket, heard).await
+    }
+
+    /// Its socket names the export, and the front end's first question waits until that has been found.
+    async fn greet_vhost_client(mut self, export: String, socket: UnixStream, heard: Heard) -> io::Result<()> {
+        self.catalog.via = Transport::Unix;
+        (self.socket, self.process) = (Some(socket.as_raw_fd()), Some(LocalClient::opposite(&socket)?));
+        self.heard = heard;
+        self.heard.note();
+        self.vhost_sockets.await_departed_clients(&export).await;
+        let (info, opened) = self.open(&export).await.map_err(io::Error::other)?;
+        let (socket, size_bytes) = (Arc::new(socket.into_std()?), info.size_bytes);
+        self.vhost_sockets.note_client(&export, &socket, opened.access.token(), size_bytes);
+        let device =
+            Device::new(socket, Disk { size_bytes, read_only: info.read_only, serial: opened.name.to_string() })?;
+        let client = Negotiated { export: opened, info, style: ReplyStyle::Simple, contexts: Vec::new() };
+        self.pass_to_driver(Accepted::Vhost(Box::new(device)), client);
+        Ok(())
     }
 
     async fn greet_tcp_client(
@@ -332,16 +367,20 @@ impl Handshakes {
         pass: Option<Pass>,
     ) -> io::Result<()> {
         let tls = if pass.is_some() { Tls::Started } else { Tls::Off };
-        if let Outcome::Transmit(mut client) = handshake.negotiate(&mut stream, &mut self, tls).await? {
-            if let Some(visit) = &mut client.export.visit {
-                visit.stage = Stage::Connected;
-            }
-            if let (Access::Incoming(token), Some(disk)) = (client.export.access, client.export.disk()) {
-                self.background.spawn(self.migrations.clone().watch_source(client.export.name.clone(), disk, token));
-            }
-            self.mailbox.post(Event::Client(stream.try_into()?.with_pass(pass), Box::new(client)));
+        if let Outcome::Transmit(client) = handshake.negotiate(&mut stream, &mut self, tls).await? {
+            self.pass_to_driver(Accepted::Nbd(stream.try_into()?.with_pass(pass)), client);
         }
         Ok(())
+    }
+
+    fn pass_to_driver(&self, accepted: Accepted, mut client: Negotiated<Opened>) {
+        if let Some(visit) = &mut client.export.visit {
+            visit.stage = Stage::Connected;
+        }
+        if let (Access::Incoming(token), Some(disk)) = (client.export.access, client.export.disk()) {
+            self.background.spawn(self.migrations.clone().watch_source(client.export.name.clone(), disk, token));
+        }
+        self.mailbox.post(Event::Client(accepted, Box::new(client)));
     }
 }
 

@@ -52,7 +52,9 @@ mod sweeper;
 #[cfg(test)]
 mod testing;
 mod users;
+mod vhost_sockets;
 mod waiting_room;
+mod wire;
 
 pub use config_check::check_config;
 pub use generation::Generation;

@@ -24,6 +24,7 @@ use super::recovery::Presence;
 use super::revocations::Revocations;
 use super::sweeper::Sweeper;
 use super::users::Users;
+use super::vhost_sockets::VhostSockets;
 use super::{idle_users, image_list, managed, metrics, name, process, progress};
 use anyhow::{Context, anyhow};
 use blockpool_array::notices::{Daemon, Notices};
@@ -135,6 +136,7 @@ pub async fn start(
     tokio::spawn(idle_users::look_after(users.clone(), home_locks.clone(), etcd.clone(), me.host));
     let history = History::beside(&host.nbd_socket, mailbox.clone());
     tokio::spawn(history.clone().keep());
+    let (vhost_sockets, vhost_callers) = VhostSockets::beside(&host.nbd_socket, etcd.clone(), me.host)?;
     let handshakes = Handshakes {
         history: history.clone(),
         mailbox: mailbox.clone(),
@@ -142,6 +144,7 @@ pub async fn start(
         array: array.clone(),
         home_locks,
         users,
+        vhost_sockets,
         migrations: Arc::new(Migrations {
             etcd: etcd.clone(),
             mailbox: mailbox.clone(),
@@ -158,6 +161,7 @@ pub async fn start(
     };
     let mut nbd = JoinSet::new();
     nbd.spawn(handshakes.clone().serve_nbd_unix(listeners.nbd_unix));
+    nbd.spawn(handshakes.clone().serve_vhost(vhost_callers));
     let nbd_thread = if beyond_loopback { tls_thread } else { &Handle::current() };
     listeners.nbd_tcp.map(|listener| nbd.spawn_on(handshakes.clone().serve_nbd_tcp(listener, nbd_tls), nbd_thread));
     let serve_metrics =

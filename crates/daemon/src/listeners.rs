@@ -73,10 +73,14 @@ fn bind_unix(path: &Path) -> anyhow::Result<UnixListener> {
         }
         fs::remove_file(path)?;
     }
+    Ok(listen_unix(path)?)
+}
+
+pub fn listen_unix(path: &Path) -> std::io::Result<UnixListener> {
     let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
     socket.bind(&SockAddr::unix(path)?)?;
     // Nobody can connect before `listen`.
     fs::set_permissions(path, fs::Permissions::from_mode(SOCKET_MODE))?;
     socket.listen(BACKLOG.into())?;
-    Ok(UnixListener::from_std(socket.into())?)
+    UnixListener::from_std(socket.into())
 }

@@ -5,10 +5,10 @@ use super::array_watch::{Probe, Probed};
 use super::errands::{BlockAsker, CommandAsker};
 use super::metrics::Snapshot;
 use super::opened::Opened;
+use super::wire::Accepted;
 use blockpool_array::Outcome;
 use blockpool_block::{CellMembers, DiskId, Fingerprint, FolderResult, Image, Time, Token};
 use blockpool_cluster::links::{Dial, Greeted};
-use blockpool_cluster::socket::Established;
 use blockpool_disk::{Command, CommandError, EtcdReply, Head};
 use blockpool_figures::Usage;
 use blockpool_nbd::Negotiated;
@@ -21,7 +21,7 @@ use tokio::sync::oneshot;
 
 /// Each is the end of something that was asked for or accepted, so the mailbox needs no bound of its own.
 pub enum Event {
-    Client(Established, Box<Negotiated<Opened>>),
+    Client(Accepted, Box<Negotiated<Opened>>),
     Dialled(Dial, io::Result<Box<Greeted>>),
     Answered(Box<Greeted>),
     Members(CellMembers),

@@ -4,6 +4,7 @@ use procfs::process::Process;
 use rustix::mm::{MlockAllFlags, mlockall};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug)]
@@ -83,15 +84,26 @@ pub fn release_code() {
 
 /// Cheap enough for the driver.
 pub fn resident_bytes() -> usize {
+    if blockpool_vhost::has_mapped_memory() {
+        return usage().rss_bytes as usize;
+    }
     let pages = Process::myself().and_then(|me| me.statm()).map_or(0, |sizes| sizes.resident);
     pages as usize * rustix::param::page_size()
 }
 
+/// The guests' memory that is mapped for vhost-user is left out. The kernel's peak has it, so from then on the peak is
+/// that of these readings.
 pub fn usage() -> Usage {
+    static PEAK_KIB: AtomicU64 = AtomicU64::new(0);
     let status = Process::myself().and_then(|me| me.status());
-    let (rss_kib, peak_rss_kib) = status.map_or((None, None), |status| (status.vmrss, status.vmhwm));
+    let [mut rss_kib, mut peak_kib, shared_kib] =
+        status.map_or([0; 3], |it| [it.vmrss, it.vmhwm, it.rssshmem].map(Option::unwrap_or_default));
+    if blockpool_vhost::has_mapped_memory() {
+        rss_kib = rss_kib.saturating_sub(shared_kib);
+        peak_kib = rss_kib;
+    }
     let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
-    Usage { cpu, rss_bytes: rss_kib.unwrap_or(0) << 10, peak_rss_bytes: peak_rss_kib.unwrap_or(0) << 10 }
+    Usage { cpu, rss_bytes: rss_kib << 10, peak_rss_bytes: PEAK_KIB.fetch_max(peak_kib, Relaxed).max(peak_kib) << 10 }
 }
 
 pub fn tell_systemd(state: sd_notify::NotifyState) {

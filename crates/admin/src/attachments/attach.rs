@@ -27,6 +27,8 @@ pub struct AttachOptions {
     pub name: Option<String>,
     pub mode: AttachMode,
     pub multi_conn: bool,
+    /// Also offers the export at a vhost-user socket of its own.
+    pub vhost_user: bool,
     /// Goes ahead although an earlier attachment is in use.
     pub force: bool,
     /// Made by the same rename.
@@ -64,6 +66,16 @@ pub struct Attached {
     /// `DISK@TOKEN`.
     pub export: String,
     pub host: String,
+    /// For the same export as `uri`, if that was asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vhost_user_socket: Option<String>,
+}
+
+impl Attached {
+    /// What its client is to be given.
+    pub fn address(&self) -> &str {
+        self.vhost_user_socket.as_ref().unwrap_or(&self.uri)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,7 +100,12 @@ impl Operator {
             AttachMode::Incoming { from: Some(source) } => Some(self.host(source).await?.id.host),
             _ => None,
         };
-        let token = loop {
+        let export_for = |token: Token| format!("{disk}@{}", options.name.clone().unwrap_or(token.to_string()));
+        let offer = async |token| match options.vhost_user {
+            true => self.vhost_socket(&export_for(token), &options.host).await.map(Some),
+            false => Ok(None),
+        };
+        let (token, vhost_user_socket) = loop {
             let head = self.head(&record).await?;
             let Planned { token, seen } =
                 options.planned.unwrap_or(Planned { token: Token(rand::random()), seen: head.attachments_since });
@@ -122,8 +139,10 @@ impl Operator {
                 }
                 bail!("disk {disk} is in use on {user}; stop its client first, or take the disk from it with --force");
             }
+            // A refusal then changes nothing.
+            let vhost_user_socket = offer(token).await?;
             match self.command(&record, Command::ChangeAttachments { change, marks: options.marks, seen }).await? {
-                Ok(_) => break token,
+                Ok(_) => break (token, vhost_user_socket),
                 Err(CommandError::Refused(refusal)) => bail!("can't attach disk {disk}: {}", explain(disk, refusal)),
                 Err(CommandError::Deleted) => bail!("disk {disk} has just been deleted"),
                 Err(error @ CommandError::Overtaken) if options.planned.is_some() => {
@@ -137,10 +156,21 @@ impl Operator {
         };
         // Its VM then finds the name even if etcd fails first. Otherwise the host asks etcd, so a failure costs nothing.
         self.announce(host.address, record).await;
-        let export = format!("{disk}@{token}");
-        let named = options.name.map(|name| format!("{disk}@{name}"));
-        let uri = Uri { address: Address::Unix(socket.into()), export: named.unwrap_or(export.clone()) };
-        Ok(Attached { uri: uri.to_string(), token, export, host: host.name })
+        // The host removes a socket whose attachment has not come within a minute.
+        _ = offer(token).await;
+        let uri = Uri { address: Address::Unix(socket.into()), export: export_for(token) }.to_string();
+        Ok(Attached { uri, token, export: format!("{disk}@{token}"), host: host.name, vhost_user_socket })
+    }
+
+    /// Has the host offer an attachment or a pinned name over vhost-user, and gives the socket's path.
+    pub async fn vhost_socket(&self, export: &str, host: &str) -> Result<String> {
+        let address = self.host(host).await?.address;
+        let offer = async {
+            let client = self.contacts.client(address).await.map_err(anyhow::Error::msg)?;
+            anyhow::Ok(client.offer_vhost(export).await?.to_string_lossy().into_owned())
+        };
+        let offered = timeout(GIVE_UP_AFTER, offer).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        offered.with_context(|| format!("{host} can't offer {export} over vhost-user"))
     }
 
     /// Gives a host the record to go by while etcd is down.

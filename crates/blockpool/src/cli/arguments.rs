@@ -411,6 +411,10 @@ pub enum AttachmentCommand {
         /// The host through which it will be read; by default this machine's
         #[arg(long)]
         host: Option<String>,
+        /// Print the path of a socket for QEMU's vhost-user-blk, in the place of the NBD URI
+        // As for `disk attach` (journal/vhost-user.md).
+        #[arg(long)]
+        vhost_user: bool,
     },
     /// End an attachment, after its VM has stopped
     ///
@@ -466,6 +470,11 @@ pub struct AttachTarget {
     // in use. Use it when that copy is known to be dispensable (journal/attachment-commands.md).
     #[arg(long)]
     pub force: bool,
+    /// Give the path of a socket for QEMU's vhost-user-blk, in the place of the NBD URI
+    // Gains faster cache hits. Off, since the VM needs shared memory, and QEMU's block layer is left out. Use it for raw
+    // disks whose VMs can do without both (journal/vhost-user.md).
+    #[arg(long)]
+    pub vhost_user: bool,
 }
 
 #[derive(Args)]

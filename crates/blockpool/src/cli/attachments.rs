@@ -35,8 +35,12 @@ pub async fn run(
         AttachmentCommand::Attach(arguments) => attach(operator, config, config_path, arguments).await?,
         AttachmentCommand::Detach { disk, token: Some(token), .. } => operator.detach(&disk, token).await?,
         AttachmentCommand::Detach { disk, token: None, .. } => operator.forget_readers(&disk).await?,
-        AttachmentCommand::Uri { disk, host } => {
-            let uri = operator.pinned_uri(&disk, host_or_own(host.as_ref(), config)?).await?;
+        AttachmentCommand::Uri { disk, host, vhost_user } => {
+            let host = host_or_own(host.as_ref(), config)?;
+            let uri = match vhost_user {
+                true => operator.vhost_socket(&operator.pinned_export(&disk).await?, host).await?,
+                false => operator.pinned_uri(&disk, host).await?,
+            };
             ensure!(print::text(&uri), "the URI can't be printed");
         }
         AttachmentCommand::Handover { disk, token, to } => {
@@ -47,7 +51,7 @@ pub async fn run(
             operator.handover(&disk, handover).await?
         }
         AttachmentCommand::Run { target, command } => {
-            let options = AttachOptions { multi_conn: true, ..options_for(&target, config)? };
+            let options = AttachOptions { multi_conn: !target.vhost_user, ..options_for(&target, config)? };
             return run_attached(operator, &target.disk, options, &command).await;
         }
     }
@@ -61,7 +65,12 @@ fn host_or_own<'a>(host: Option<&'a String>, config: &'a Config) -> Result<&'a S
 
 fn options_for(target: &AttachTarget, config: &Config) -> Result<AttachOptions> {
     let host = host_or_own(target.host.as_ref(), config)?;
-    Ok(AttachOptions { host: host.clone(), force: target.force, ..AttachOptions::default() })
+    Ok(AttachOptions {
+        host: host.clone(),
+        force: target.force,
+        vhost_user: target.vhost_user,
+        ..AttachOptions::default()
+    })
 }
 
 async fn attach(operator: &Operator, config: &Config, config_path: &Path, arguments: AttachArguments) -> Result<()> {
@@ -76,7 +85,7 @@ async fn attach(operator: &Operator, config: &Config, config_path: &Path, argume
     if let Some(name) = &name {
         blockpool_connectors::libvirt::expect_vm(config_path, &attached.host, &target.disk, name, attached.token)?;
     }
-    if !if json { print::json(&attached) } else { print::text(&attached.uri) } {
+    if !if json { print::json(&attached) } else { print::text(attached.address()) } {
         bail!("disk {} is attached as {}, but its URI can't be printed", target.disk, attached.token);
     }
     Ok(())
@@ -93,7 +102,7 @@ async fn run_attached(
     let (attached, status) = tokio::select! {
         attached = &mut attach => {
             let attached = attached?;
-            let status = supervise(command, &attached.uri, signals).await;
+            let status = supervise(command, attached.address(), signals).await;
             (Some(attached), status)
         }
         Some(signal) = signals.next() => {

@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
+use std::path::PathBuf;
 use std::sync::Mutex;
 use std::time::Duration;
 use tokio::net::TcpStream;
@@ -130,6 +131,8 @@ pub enum Question {
     /// This host's part of a report.
     Digest(Span),
     Figures(DiskId),
+    /// Has the host listen for vhost-user at this export's own socket.
+    OfferVhost(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -149,6 +152,8 @@ pub enum Answer {
     SeesVisit(Sight),
     Digest(Box<Digest>),
     Figures(Box<DiskFigures>),
+    /// The socket, or why there is none.
+    Offered(Result<PathBuf, String>),
     /// The question is from a later release.
     NotUnderstood,
 }
@@ -224,6 +229,13 @@ impl HostClient {
     pub async fn plug(&self, export: &str) -> io::Result<()> {
         let Answer::Noted = self.ask(Question::Plug(export.into())).await? else { return Err(wrong_answer()) };
         Ok(())
+    }
+
+    pub async fn offer_vhost(&self, export: &str) -> io::Result<PathBuf> {
+        let Answer::Offered(socket) = self.ask(Question::OfferVhost(export.into())).await? else {
+            return Err(wrong_answer());
+        };
+        socket.map_err(io::Error::other)
     }
 
     pub async fn hang_up_on(&self, token: Token) -> io::Result<()> {

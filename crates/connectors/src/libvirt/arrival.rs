@@ -293,6 +293,7 @@ impl Newcomer<'_> {
         let restarts_at_poweroff = Some(self.domain.restarts_on_poweroff && wanted.layer.is_written());
         let options = AttachOptions {
             name: Some(wanted.name.clone()),
+            vhost_user: wanted.is_vhost_user,
             mode,
             marks: MarkChange { restarts_at_poweroff, ..marks },
             planned: Some(Planned { token, seen: head.attachments_since }),

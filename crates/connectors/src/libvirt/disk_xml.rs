@@ -5,6 +5,7 @@ use crate::manager::site::{Manager, Site};
 use anyhow::{Context, Result, anyhow};
 use blockpool_admin::Operator;
 use blockpool_block::AttachmentName;
+use blockpool_cluster::vhost_paths::socket_of;
 use clap::{Args, ValueEnum};
 use quick_xml::Writer;
 use std::io;
@@ -30,6 +31,10 @@ pub struct DiskXml {
     // Lets many VMs share it. Off, since a VM usually writes to its disk (journal/pinned-names.md).
     #[arg(long, conflicts_with = "name")]
     pub read_only: bool,
+    /// Use vhost-user in the place of NBD. The disk must be raw, and the VM's memory shared
+    // As for `disk attach` (journal/vhost-user.md).
+    #[arg(long, conflicts_with_all = ["format", "backing", "read_only"])]
+    pub vhost_user: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -57,6 +62,9 @@ impl DiskXml {
             operator.attachments_of(&self.disk).await?;
             format!("{}@{name}", self.disk)
         };
+        if self.vhost_user {
+            return self.vhost_element(&socket_of(&site.socket, &export).map_err(anyhow::Error::msg)?);
+        }
         let backing = match &self.backing {
             Some(image) => Some(operator.pinned_name_of(image).await?),
             None => None,
@@ -83,6 +91,23 @@ impl DiskXml {
             if self.read_only {
                 writer.create_element("readonly").write_empty()?;
             }
+            let target = [("dev", &*self.target), ("bus", "virtio")];
+            writer.create_element("target").with_attributes(target).write_empty().map(drop)
+        })?;
+        Ok(String::from_utf8(writer.into_inner())?)
+    }
+
+    fn vhost_element(&self, socket: &Path) -> Result<String> {
+        let socket = socket.to_str().context("the path of host.nbd_socket is not UTF-8")?;
+        let mut writer = Writer::new_with_indent(Vec::new(), ' ', 2);
+        let disk = writer.create_element("disk").with_attributes([("type", "vhostuser"), ("device", "disk")]);
+        disk.write_inner_content(|writer| {
+            writer.create_element("driver").with_attributes([("name", "qemu"), ("type", "raw")]).write_empty()?;
+            let source = writer.create_element("source").with_attributes([("type", "unix"), ("path", socket)]);
+            source.write_inner_content(|writer| {
+                let every_second = [("enabled", "yes"), ("timeout", "1")];
+                writer.create_element("reconnect").with_attributes(every_second).write_empty().map(drop)
+            })?;
             let target = [("dev", &*self.target), ("bus", "virtio")];
             writer.create_element("target").with_attributes(target).write_empty().map(drop)
         })?;

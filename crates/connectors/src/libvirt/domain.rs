@@ -4,6 +4,7 @@ use super::stamp::{Announcement, NAMESPACE, Stamp};
 use anyhow::{Context, Result, ensure};
 use blockpool_block::{AttachmentName, Token};
 use blockpool_cluster::pins::pinned_disk;
+use blockpool_cluster::vhost_paths::export_at;
 use quick_xml::Reader;
 use quick_xml::events::Event;
 use roxmltree::{Document, Node};
@@ -31,15 +32,18 @@ pub struct Domain {
     pub insertions: BTreeSet<(String, String)>,
     /// libvirt then takes a shutdown for a reboot, and calls no hook.
     pub restarts_on_poweroff: bool,
+    /// Its memory is a memfd or huge pages, which a daemon maps for vhost-user. libvirt itself asks that it is shared.
+    pub has_mappable_memory: bool,
     pub stamp: Stamp,
     pub announcement: Option<Announcement>,
     /// The XML before and after the place of the stamp.
     around_stamp: [String; 2],
 }
 
-/// An NBD export at a Unix socket, which may be another server's.
+/// An NBD export at a Unix socket, which may be another server's, or an export at its own vhost-user socket.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Source {
+    /// The NBD socket, also for vhost-user.
     pub socket: PathBuf,
     pub disk: String,
     pub access: Access,
@@ -48,6 +52,7 @@ pub struct Source {
     pub target: Option<String>,
     /// QEMU holds requests while the connection is broken.
     pub reconnects: bool,
+    pub is_vhost_user: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -108,6 +113,9 @@ impl Domain {
         let (stamp, announcement) = element.map(Stamp::parse).transpose()?.unwrap_or_default();
         let on_poweroff = child(root, "on_poweroff").and_then(|it| it.text());
         let restarts_on_poweroff = on_poweroff.is_some_and(|action| action.contains("restart"));
+        let backing = child(root, "memoryBacking");
+        let is_memfd = backing.and_then(|it| attribute_of(it, "source", "type")).is_some_and(|it| it == "memfd");
+        let has_mappable_memory = is_memfd || backing.is_some_and(|it| child(it, "hugepages").is_some());
         let name = child(root, "name").and_then(|it| it.text()).unwrap_or_default().into();
         Ok(Domain {
             uuid,
@@ -118,6 +126,7 @@ impl Domain {
             whole_files,
             insertions,
             restarts_on_poweroff,
+            has_mappable_memory,
             stamp,
             announcement,
             around_stamp,
@@ -158,20 +167,26 @@ pub fn without_others_metadata(xml: &str) -> Result<String> {
 impl Source {
     /// None also for a written `DISK@TOKEN`, which is the operator's own attachment, and for a backing image's pinned name.
     pub fn of(node: Node) -> Option<Source> {
-        let is_nbd = node.has_tag_name("source") && node.attribute("protocol") == Some("nbd");
-        let host = child(node, "host").filter(|host| is_nbd && host.attribute("transport") == Some("unix"))?;
-        let export = node.attribute("name")?;
-        let layer = Layer::of(node.parent_element()?);
+        let holder = node.parent_element().filter(|_| node.has_tag_name("source"))?;
+        let is_vhost_user = holder.has_tag_name("disk") && holder.attribute("type") == Some("vhostuser");
+        let (socket, export) = if is_vhost_user {
+            export_at(node.attribute("path")?.as_ref())?
+        } else {
+            let is_nbd = node.attribute("protocol") == Some("nbd");
+            let host = child(node, "host").filter(|host| is_nbd && host.attribute("transport") == Some("unix"))?;
+            (host.attribute("socket")?.into(), node.attribute("name")?.into())
+        };
+        let (export, layer) = (&*export, Layer::of(holder));
         let (disk, access) = match export.split_once('@') {
             None => (export, Access::Plain),
             Some(_) if pinned_disk(export).is_some() => (export, Access::Plain),
             Some((_, pin)) if layer == Layer::ReadOnly && pin.parse::<Token>().is_ok() => (export, Access::Plain),
             Some((disk, name)) => (disk, name.parse::<AttachmentName>().ok().map(|_| Access::Named(name.into()))?),
         };
-        let target = child(node.parent_element()?, "target").and_then(|it| it.attribute("dev")).map(Into::into);
-        let reconnects =
-            child(node, "reconnect").and_then(|it| it.attribute("delay")).is_some_and(|delay| delay != "0");
-        Some(Source { socket: host.attribute("socket")?.into(), disk: disk.into(), access, layer, target, reconnects })
+        let target = child(holder, "target").and_then(|it| it.attribute("dev")).map(Into::into);
+        let seconds = attribute_of(node, "reconnect", if is_vhost_user { "timeout" } else { "delay" });
+        let reconnects = seconds.is_some_and(|seconds| seconds != "0");
+        Some(Source { socket, disk: disk.into(), access, layer, target, reconnects, is_vhost_user })
     }
 }
 
@@ -271,6 +286,7 @@ mod tests {
             layer,
             target: None,
             reconnects: false,
+            is_vhost_user: false,
         });
         assert_eq!(Domain::parse(&xml).unwrap().sources, expected);
     }

@@ -100,7 +100,8 @@ pub fn qemu_of(root: &Path, uuid: &str) -> Option<i32> {
 
 /// The name of a running VM that has this export.
 pub fn vm_with_export(root: &Path, export: &str) -> Option<String> {
-    of_running_vms(root, "xml").find(|(_, xml)| xml.contains(&format!("name='{export}'"))).map(|(name, _)| name)
+    let marks = [format!("name='{export}'"), format!(".vhost/{export}'")];
+    of_running_vms(root, "xml").find(|(_, xml)| marks.iter().any(|mark| xml.contains(mark))).map(|(name, _)| name)
 }
 
 /// Each VM's name, and the text of its file with this ending.

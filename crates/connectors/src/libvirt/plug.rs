@@ -4,7 +4,7 @@ use super::arrival::Newcomer;
 use super::disk_xml::DiskXml;
 use super::domain::{Domain, Layer};
 use super::notes::Restored;
-use super::wanted::Wanted;
+use super::wanted::{Wanted, ensure_memory_is_mappable};
 use super::{admission, departure, virsh, watch};
 use crate::manager::background::log;
 use crate::manager::ending::{end, end_each};
@@ -28,6 +28,9 @@ pub async fn plug(config: &Path, vm: &str, request: &DiskXml, is_persistent: boo
     let xml = request.element(&site, &operator, &name).await?;
     let domain = Domain::parse(&virsh::live_xml(&uuid)?)?;
     ensure!(site.named_sources(&domain).all(|it| it.disk != *disk), "{vm} has disk {disk} already");
+    if request.vhost_user {
+        ensure_memory_is_mappable(&domain, disk)?;
+    }
 
     // The disks that the VM was restored on won't show what it writes to this one.
     if site.ledger.restored(&uuid)?.is_some() {
@@ -62,7 +65,7 @@ pub async fn plug(config: &Path, vm: &str, request: &DiskXml, is_persistent: boo
     };
     let newcomer =
         Newcomer { site: &site, operator: &operator, domain: &domain, note_undo: &note_undo, note_kept: &note_kept };
-    let wanted = Wanted { disk: disk.clone(), name, layer: Layer::Raw };
+    let wanted = Wanted { disk: disk.clone(), name, layer: Layer::Raw, is_vhost_user: request.vhost_user };
     admission::for_boot(&domain, &wanted, &head)?;
     let plugged = async {
         if is_its_own {

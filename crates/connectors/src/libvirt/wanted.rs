@@ -12,13 +12,18 @@ pub struct Wanted {
     pub disk: String,
     pub name: String,
     pub layer: Layer,
+    pub is_vhost_user: bool,
 }
 
 impl Site {
     /// Fails for XML with which QEMU could not work.
     pub fn wanted_by(&self, domain: &Domain) -> Result<Vec<Wanted>> {
         let mut wanted: Vec<Wanted> = Vec::new();
-        for Source { disk, access, layer, .. } in domain.sources.iter().filter(|it| self.listens_at(&it.socket)) {
+        for source in domain.sources.iter().filter(|it| self.listens_at(&it.socket)) {
+            let Source { disk, access, layer, is_vhost_user, .. } = source;
+            if *is_vhost_user {
+                ensure_fit_for_vhost_user(domain, source)?;
+            }
             match access {
                 Access::Plain if !layer.is_written() => {}
                 Access::Plain => bail!(
@@ -27,7 +32,12 @@ impl Site {
                 ),
                 Access::Named(name) => {
                     ensure!(wanted.iter().all(|it| it.disk != *disk), "the VM has disk {disk} twice; remove one");
-                    wanted.push(Wanted { disk: disk.clone(), name: name.clone(), layer: *layer });
+                    wanted.push(Wanted {
+                        disk: disk.clone(),
+                        name: name.clone(),
+                        layer: *layer,
+                        is_vhost_user: *is_vhost_user,
+                    });
                 }
             }
         }
@@ -64,4 +74,26 @@ impl Site {
         let resolved = |path: &Path| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
         socket == self.socket || resolved(socket).is_some_and(|socket| Some(socket) == resolved(&self.socket))
     }
+}
+
+fn ensure_fit_for_vhost_user(domain: &Domain, Source { disk, access, reconnects, .. }: &Source) -> Result<()> {
+    ensure!(
+        *access != Access::Plain,
+        "libvirt has no read-only vhost-user disks; use `blockpool libvirt xml --read-only` for {disk}"
+    );
+    ensure!(
+        *reconnects,
+        "disk {disk} would hang for good after a restart of the daemon; replace its <disk> with what `blockpool libvirt \
+         xml {disk} --vhost-user` prints"
+    );
+    ensure_memory_is_mappable(domain, disk)
+}
+
+pub fn ensure_memory_is_mappable(domain: &Domain, disk: &str) -> Result<()> {
+    ensure!(
+        domain.has_mappable_memory,
+        "disk {disk} uses vhost-user, so the VM needs <memoryBacking><source type='memfd'/><access mode='shared'/>\
+         </memoryBacking>"
+    );
+    Ok(())
 }

@@ -372,7 +372,7 @@ impl Watcher<'_> {
             }
             self.has_closed_restore = true;
         }
-        for Wanted { disk, name, layer } in wanted {
+        for Wanted { disk, name, layer, .. } in wanted {
             let mut own = held.get(&disk).copied();
             if self.may_replace(own)
                 && let Some(token) = site.operator().await?.take_on_for_vm(&disk, &site.host, &name).await?

@@ -8,6 +8,7 @@ use crate::clock;
 use crate::home_locks::HomeLock;
 use crate::opened::Opened;
 use crate::users::{Stage, Visit};
+use crate::wire::Wire;
 use blockpool_block::{DiskId, VolumeName};
 use blockpool_cluster::socket::{Buffers, Interest, Poller, Socket};
 use std::io;
@@ -37,7 +38,7 @@ pub struct Connection {
     via: Transport,
     pub transmission: Transmission,
     /// Gone once the client has hung up. What it sent before that may still end in a proper goodbye.
-    socket: Option<Socket>,
+    socket: Option<Wire>,
     presence: Presence,
     /// The client can no longer be written to.
     deaf: bool,
@@ -54,7 +55,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(opened: &mut Opened, mut transmission: Transmission, socket: Socket) -> Connection {
+    pub fn new(opened: &mut Opened, mut transmission: Transmission, socket: Wire) -> Connection {
         let disk = opened.disk();
         transmission.tap = std::mem::take(&mut opened.tap);
         let (socket, unread, pause) = (Some(socket), Vec::new(), Pause::NeedsBytes);
@@ -83,7 +84,7 @@ impl Connection {
     }
 
     fn has_hung_up(&self) -> bool {
-        self.socket.as_ref().is_none_or(Socket::has_hung_up)
+        self.socket.as_ref().is_none_or(Wire::has_hung_up)
     }
 
     /// Its client has said goodbye or hung up.
@@ -121,7 +122,7 @@ impl Connection {
         }
         shared.overhead.set(&mut self.overhead, 0);
         self.transmission.end(shared);
-        self.socket.filter(|_| is_parting)
+        self.socket.filter(|_| is_parting)?.into_socket()
     }
 
     pub fn receive(&mut self, buffers: &mut Buffers, shared: &mut Shared) -> io::Result<()> {
@@ -215,13 +216,13 @@ impl Connection {
         }
         self.transmission.tap.note_sent();
         // What TLS has encrypted and could not send is still in memory.
-        if self.deaf || !self.socket.as_ref().is_some_and(Socket::is_holding_back) {
+        if self.deaf || !self.socket.as_ref().is_some_and(Wire::is_holding_back) {
             self.transmission.free_sent_replies(shared);
         }
     }
 
     fn has_unsent_replies(&self) -> bool {
-        let held_back = self.socket.as_ref().is_some_and(Socket::is_holding_back);
+        let held_back = self.socket.as_ref().is_some_and(Wire::is_holding_back);
         !self.deaf && (held_back || !self.transmission.outbox.is_empty())
     }
 }

@@ -1,4 +1,4 @@
-//! The NBD clients that have finished their handshakes.
+//! The clients that have finished their handshakes. Those of vhost-user look like NBD's from here (`wire`).
 
 mod block_status;
 mod budget;
@@ -17,8 +17,9 @@ use super::clock;
 use super::log_limit::LogLimit;
 use super::metrics::ClientStats;
 use super::opened::Opened;
+use super::wire::{Accepted, Wire};
 use blockpool_block::{Attachments, DiskId, Map, Standing, Time, Token};
-use blockpool_cluster::socket::{Buffers, Established, Interest, Poller, Socket};
+use blockpool_cluster::socket::{Buffers, Interest, Poller};
 use blockpool_disk::{ConnectionId, HangUp, Reply, RequestId};
 use blockpool_host::{Export, Input};
 use blockpool_nbd::Negotiated;
@@ -119,11 +120,11 @@ impl Clients {
     pub fn add(
         &mut self,
         id: ConnectionId,
-        stream: Established,
+        stream: Accepted,
         client: Negotiated<Opened>,
         buffers: &mut Buffers,
     ) -> io::Result<()> {
-        let socket = Socket::new(stream, &self.poller, id.0)?;
+        let socket = Wire::new(stream, &self.poller, id.0)?;
         let Negotiated { export: mut opened, info, style, contexts } = client;
         let transmission = Transmission::new(id, info, style, opened.aspects(&contexts), opened.access);
         let hits = Some(transmission.hits.clone());

@@ -1,7 +1,7 @@
 //! Replies on their way to one client. Blocks go from the store to the socket without a copy of ours.
 
+use crate::wire::Wire;
 use blockpool_block::{BLOCK_BYTES, Block};
-use blockpool_cluster::socket::Socket;
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::ops::Range;
@@ -72,7 +72,7 @@ impl Outbox {
     }
 
     /// Until it is empty or the socket is full.
-    pub fn send(&mut self, socket: &mut Socket) -> io::Result<()> {
+    pub fn send(&mut self, socket: &mut Wire) -> io::Result<()> {
         while !self.parts.is_empty() {
             let mut slices = [IoSlice::new(&[]); SLICES_PER_WRITE];
             let mut offered = 0;

@@ -37,7 +37,9 @@ impl Bench {
         let (guest, ours) = UnixStream::pair().unwrap();
         ours.set_nonblocking(true).unwrap();
         let client = negotiated(disk, access, via);
-        self.clients.add(ConnectionId(self.ids.next().unwrap()), ours.into(), client, &mut self.buffers).unwrap();
+        self.clients
+            .add(ConnectionId(self.ids.next().unwrap()), Accepted::Nbd(ours.into()), client, &mut self.buffers)
+            .unwrap();
         assert!(matches!(self.inputs()[..], [Input::Connect { .. }]));
         guest
     }

@@ -25,10 +25,11 @@ use crate::clock;
 use crate::mailbox::Mailbox;
 use crate::metrics::ClientStats;
 use crate::opened::Opened;
+use crate::wire::Accepted;
 use balance::{Load, Move};
 use blockpool_block::{Attachments, DiskId, HostId, Incarnation, Map, Time, Token};
 use blockpool_cluster::links::{Dial, Greeted, Lane, LinkStats, Links};
-use blockpool_cluster::socket::{Buffers, Established, Interest, Poller, Readiness};
+use blockpool_cluster::socket::{Buffers, Interest, Poller, Readiness};
 use blockpool_disk::{ConnectionId, HangUp, Reply, RequestId};
 use blockpool_host::{Input, Message};
 use blockpool_nbd::Negotiated;
@@ -302,7 +303,7 @@ impl Shards {
 /// The clients.
 impl Shards {
     /// It goes to the shard that has the fewest.
-    pub fn add_client(&mut self, stream: Established, client: Negotiated<Opened>) -> io::Result<()> {
+    pub fn add_client(&mut self, stream: Accepted, client: Negotiated<Opened>) -> io::Result<()> {
         let all = Vec::from_iter(self.with_clients().map(|shard| self.shards[shard].look()));
         let surplus = Clients::surplus(&Vec::from_iter(all.iter().map(|sockets| &sockets.clients)));
         let shard = self.layout.clients().min_by_key(|shard| all[*shard].clients.len()).expect("clients have a shard");

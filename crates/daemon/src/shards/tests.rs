@@ -36,7 +36,9 @@ impl Bench {
     fn connect(&mut self, disk: u64) -> (ConnectionId, UnixStream) {
         let (guest, ours) = UnixStream::pair().unwrap();
         ours.set_nonblocking(true).unwrap();
-        self.shards.add_client(ours.into(), negotiated(disk, Access::Writer(Token(disk)), Transport::Unix)).unwrap();
+        self.shards
+            .add_client(Accepted::Nbd(ours.into()), negotiated(disk, Access::Writer(Token(disk)), Transport::Unix))
+            .unwrap();
         let Some(Input::Connect { connection, .. }) = self.shards.poll_input() else { panic!("it has not connected") };
         (connection, guest)
     }

@@ -64,6 +64,7 @@ mod stored;
 mod unfenced;
 mod unpacking;
 mod upgrading;
+mod vhost_user;
 mod virtual_machines;
 mod write_buffers;
 mod writer_process;

@@ -50,6 +50,7 @@ procedures! {
     installing::the_drill_fences_a_frozen_host_once_it_is_off: OPERATIONS, ["The drill"];
     installing::prometheus_accepts_its_configuration: OPERATIONS, ["Watching"];
     running_vms::a_vm_on_a_clone_outlives_a_restart: OPERATIONS, ["Running VMs", "QEMU"];
+    running_vms::a_vm_over_vhost_user_outlives_a_restart: OPERATIONS, ["vhost-user"];
     running_vms::a_disk_follows_its_vm_through_starts_and_migrations: OPERATIONS, ["Attachments", "Readers"];
     running_vms::a_vm_on_an_overlay_outlives_a_restart: OPERATIONS, ["A qcow2 overlay on an image"];
     running_vms::an_image_is_indexed_and_warmed: OPERATIONS, ["Indexes, and new versions of an image"];

@@ -61,6 +61,16 @@ pub fn a_vm_on_a_clone_outlives_a_restart(guide: &Procedure) {
     live_through_restarts(&site, &guide.next("qemu-system"));
 }
 
+pub fn a_vm_over_vhost_user_outlives_a_restart(guide: &Procedure) {
+    if !Ability::Qemu.is_here_or_skip() {
+        return guide.skip();
+    }
+    let site = Site::install();
+    give_linux(&site);
+    site.run(Procedure::read(super::OPERATIONS, &["Running VMs"]).next("image import"));
+    live_through_restarts(&site, &guide.next("qemu-system"));
+}
+
 pub fn a_vm_on_an_overlay_outlives_a_restart(guide: &Procedure) {
     if !Ability::Qemu.is_here_or_skip() {
         return guide.skip();

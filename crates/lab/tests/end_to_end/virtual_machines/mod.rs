@@ -3,6 +3,7 @@
 pub mod qemu;
 mod rehearsal;
 mod rollout;
+mod vhost_user;
 
 use crate::harness::{Cluster, Run, tool, wait_until};
 use blockpool_lab::abilities::Ability;
@@ -48,7 +49,7 @@ pub fn goes_on(vm: &mut Vm) {
 
 fn create_disk(cluster: &Cluster, layout: Layout) {
     cluster.ok(&format!("image import golden {}", guest_file("disk.raw")));
-    if layout == Layout::Raw {
+    if layout != Layout::Overlay {
         cluster.ok("disk clone vm --from golden");
         return;
     }
@@ -63,7 +64,7 @@ fn create_disk(cluster: &Cluster, layout: Layout) {
 fn assert_clean_on_the_array(cluster: &Cluster, layout: Layout) {
     cluster.ok("drain");
     let (volume, copy) = (cluster.file("stored.raw", &cluster.stored("vm")), cluster.path("copy.raw"));
-    let format = if layout == Layout::Raw { "raw" } else { "qcow2" };
+    let format = if layout == Layout::Overlay { "qcow2" } else { "raw" };
     if layout == Layout::Overlay {
         tool("qemu-img").args(["rebase", "-u", "-F", "raw", "-b", &cluster.array_uri("golden"), &volume]).succeeds();
         // 3 means leaked clusters only, which qcow2 allows after a crash.

@@ -23,9 +23,16 @@ pub enum Layout {
     Raw,
     /// The disk `vm` holds a qcow2 file, whose backing file is the image `golden`.
     Overlay,
+    /// As `Raw`, over vhost-user with two queues.
+    VhostUser,
 }
 
 impl Layout {
+    fn attach(self, cluster: &Cluster, host: usize, option: &str) -> Attached {
+        let options: &[&str] = if self == Layout::VhostUser { &[option, "--vhost-user"] } else { &[option] };
+        cluster.attach("vm", host, options).unwrap()
+    }
+
     /// The `-blockdev`s that docs/operations.md recommends.
     fn blockdevs(self, socket: &Path, export: &str, image: &str) -> Vec<String> {
         let server = format!("file.server.type=unix,file.server.path={}", socket.display());
@@ -33,6 +40,7 @@ impl Layout {
         let disk = format!("node-name=disk,discard=unmap,cache.direct=on,{nbd},file.export={export}");
         match self {
             Layout::Raw => vec![format!("driver=raw,{disk}")],
+            Layout::VhostUser => Vec::new(),
             Layout::Overlay => vec![
                 format!("driver=raw,node-name=image,read-only=on,{nbd},file.export={image}"),
                 format!("driver=qcow2,backing=image,{disk}"),
@@ -50,7 +58,7 @@ pub struct Vm {
 
 impl Vm {
     pub fn boot(cluster: &Cluster, host: usize, layout: Layout) -> Vm {
-        Vm::start(cluster, host, &cluster.attach_on(host, "vm"), layout, false).booted()
+        Vm::start(cluster, host, &layout.attach(cluster, host, "--force"), layout, false).booted()
     }
 
     /// Waits for the guest's shell.
@@ -84,8 +92,15 @@ impl Vm {
         for blockdev in layout.blockdevs(&cluster.socket(host), &attached.export, &cluster.pinned_name("golden")) {
             command.args(["-blockdev", &blockdev]);
         }
-        // Errors go to the guest and are counted, where an operator would have the VM paused.
-        command.args(["-device", "virtio-blk-pci,drive=disk,werror=report,rerror=report"]);
+        if let Some(socket) = &attached.vhost_user_socket {
+            command
+                .args("-object memory-backend-memfd,id=ram,size=384M,share=on -machine memory-backend=ram".split(' '));
+            command.args(["-chardev", &format!("socket,id=disk,path={socket},reconnect=1")]);
+            command.args(["-device", "vhost-user-blk-pci,chardev=disk,num-queues=2", "-smp", "2"]);
+        } else {
+            // Errors go to the guest and are counted, where an operator would have the VM paused.
+            command.args(["-device", "virtio-blk-pci,drive=disk,werror=report,rerror=report"]);
+        }
         command.args(["-serial", &format!("unix:{console},server=on,wait=off")]);
         command.args(["-qmp", &format!("unix:{monitor},server=on,wait=off")]);
         if incoming {
@@ -123,7 +138,7 @@ impl Vm {
     /// Moves the running VM. The disk is handed over once the source has ended, as libvirt's hook does it.
     pub fn migrate(mut self, cluster: &Cluster, host: usize, layout: Layout) -> Vm {
         let source = cluster.current_token("vm");
-        let mut target = Vm::start(cluster, host, &cluster.attach_incoming(host, "vm"), layout, true);
+        let mut target = Vm::start(cluster, host, &layout.attach(cluster, host, "--incoming"), layout, true);
         self.ask("migrate-set-parameters", json!({"max-bandwidth": 1u64 << 32, "downtime-limit": 2000}));
         self.ask("migrate", json!({"uri": format!("unix:{}", target.migration_socket)}));
         wait_until("the migration is complete", || {
@@ -145,9 +160,12 @@ impl Vm {
         self.qemu.succeeds();
     }
 
-    /// How many of the guest's requests QEMU has failed.
+    /// How many of the guest's requests have failed. Over vhost-user only the guest knows.
     pub fn failed_requests(&mut self) -> u64 {
         let devices = self.ask("query-blockstats", json!({}));
+        if devices[0].is_null() {
+            return self.run("dmesg").matches("I/O error").count() as u64;
+        }
         let count = |kind| devices[0]["stats"][format!("failed_{kind}_operations")].as_u64().unwrap();
         ["rd", "wr", "flush", "unmap"].map(count).iter().sum()
     }

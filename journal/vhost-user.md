@@ -1,0 +1,64 @@
+# vhost-user-blk as a second front end
+
+**The problem.** Once [hits skipped the driver](hits-skip-the-driver.md), 95 of a hit's 105 µs passed on the way to the daemon and back. Through QEMU and NBD a read has four wake-ups, and its data is copied twice.
+
+**The roofline** is two wake-ups, of 20 to 27 µs each on the machine of these runs, and one copy, of 5 µs for a typical read of 32 KiB. A file in the page cache needs the same.
+
+## The front ends
+
+These are from a prototype at 413b4366, with no leases, eviction or budgets, on ten cores. They are the waits for a warm boot's reads in seconds: the median of three runs, and the worst.
+
+| | 1 boot | 33 boots | KSM | A daemon's restart |
+|---|--:|--:|---|---|
+| A file in the page cache, with io_uring | 5.2 (5.4) | 9.2 (9.6) | yes | |
+| NBD, a thread for each disk | 9.7 (10.0) | 20.2 (20.8) | yes | reconnects |
+| FUSE | 10.7 (10.7) | 20.8 (22.0) | yes | another process must hold the mount |
+| QEMU's libblkio driver | 10.5 (12.6) | 16.1 (17.1) | only with virtio-scsi | no reconnect |
+| vhost-user on the driver | 5.1 (6.2) | 50.3 (55.7) | no | reconnects |
+| **vhost-user, a thread for each disk** | **4.3** (4.5) | **6.7** (6.9) | no | reconnects |
+
+It needs shared memory and leaves out QEMU's block layer, so NBD stays the default.
+
+## What was chosen, and why
+
+- **The rings look like an NBD client to the connection.** The alternative was a second kind of connection, with its own budgets, long requests, hang-ups and hit threads.
+  This way costs a request 44 bytes of headers, and no copy of its data. A limit or a rule that is added for one front end holds for the other.
+- **No `vhost-user-backend`.** It has threads for each device. The `vhost` crate's own handler waits for the rest of a message, can't put off the reply that stops a ring, and can't announce a new size. So only its types are used, with `virtio-queue` and `vm-memory`.
+- **A socket for each export, whose file is its only record.** The protocol has no names. QEMU could listen instead, but a daemon that starts would still have to find those sockets.
+- **Only attachments and pinned names get one,** since QEMU connects again unasked, and has no way to say goodbye.
+- **A growth hangs up.** The new connection passes the same checks of the size as any other, and then asks QEMU to read the configuration again. That also covers a growth while the daemon is down. It holds the guest's requests for a second.
+
+## Which requests are open after a crash
+
+QEMU then assumes that requests have ended in order, and goes on from the used index. If they haven't, it repeats a request that has ended, whose descriptors may by now describe another, and skips one that is open.
+
+| Option | What is wrong with it |
+|---|---|
+| End requests in order | Each hit waits behind any miss or throttled write |
+| The protocol's record of requests in flight, which QEMU keeps | It doesn't migrate. A VM that leaves a host whose daemon has crashed would arrive with a wrong ring, and no hook could prevent that |
+| **Rearrange the available ring** | The specification gives that ring to the driver. But the entries between the two indexes have been handed over, so a driver has no reason to touch them |
+
+When a request ends, the oldest open one takes its place in the available ring. So QEMU's assumption is always true, and the state travels with the guest's memory.
+An end has three steps: the used entry, the available entry, and the used index. After a crash between the last two, the oldest request is there twice, which tells the next daemon to do the third.
+A test tries every order of four ends, with a crash before each step. Linux's driver and libblkio's have been tried, and Windows's has not.
+
+A repeated write is one that the guest has no answer to, as after an NBD reconnect, and the same rules keep its first copy from landing later (A3, A4, S5).
+A front end that comes back is served only once its last device has been dropped, since two threads must not have one ring.
+
+A ring's page is marked in a migration's log before and after each store. A change would still be missed if QEMU copied the page between the first mark and the store, the daemon died before the second mark, and the migration ended before the next daemon had started.
+
+## Hostile memory
+
+- Each descriptor and header is read once. A write is copied out before it is hashed. A device holds at most 256 requests and 8,192 segments.
+- A guest that breaks a ring stops only that ring. To hang up would have QEMU connect again each second.
+- A truncated file raises SIGBUS. To demand a sealed memfd would have shut out files on hugetlbfs, and libblkio. So a handler puts blank pages there, and what was read is thrown away.
+- Only tmpfs and hugetlbfs are mapped, since a page of any other file could hold up every guest.
+- The daemon locks its memory, and shrinks its cache if it outgrows its limit. Both had to leave the guests' pages out.
+- The daemon may be the last to unmap an ended guest's memory, and then has to free it. A thread does that.
+- QEMU replaces a region by removing it and adding others, while the guest runs. So a removed one stays until the next message of another kind.
+
+## The prototype's stall of 30 s
+
+The prototype didn't offer `VIRTIO_RING_F_EVENT_IDX`. Without it, the test's driver (virtio-driver 0.6.1) switches interrupts on with a plain store, and then reads the used index with no fence between.
+So it can miss an answer while the device misses that it wants an interrupt. With the feature, which is now offered, the library has the fence. This is from reading its source, and the stall was not reproduced.
+It doesn't explain the two stalls in restarts behind `qemu-storage-daemon`.
