@@ -6,6 +6,7 @@ use blockpool_admin::{AttachMode, AttachOptions, Handover, Operator};
 use blockpool_block::Token;
 use blockpool_config::Config;
 use serde::Deserialize;
+use std::path::PathBuf;
 
 pub enum Manager {
     /// The plain name is all that a VM needs: on the bare array, for an image, and with programs of 0.2.0 or earlier.
@@ -58,22 +59,43 @@ impl Manager {
 
     /// Gives no token if none is needed.
     pub async fn attach(&self, disk: &str, host: usize, arrival: Arrival) -> Result<Option<Token>> {
+        Ok(self.attach_with(disk, host, arrival, false).await?.map(|attached| attached.token))
+    }
+
+    /// Also gives the attachment's own socket.
+    pub async fn attach_over_vhost_user(&self, disk: &str, host: usize, arrival: Arrival) -> Result<(Token, PathBuf)> {
+        let attached = self.attach_with(disk, host, arrival, true).await?;
+        attached
+            .and_then(|it| Some((it.token, it.vhost_user_socket?.into())))
+            .context("these programs have no vhost-user")
+    }
+
+    async fn attach_with(
+        &self,
+        disk: &str,
+        host: usize,
+        arrival: Arrival,
+        vhost_user: bool,
+    ) -> Result<Option<Attached>> {
         let (host, force) = (Node::Host(host).to_string(), arrival == Arrival::Restart);
         let attached: Attached = match self {
             Manager::Needless => return Ok(None),
             Manager::Library(operator) => {
                 let mode =
                     if arrival == Arrival::Incoming { AttachMode::Incoming { from: None } } else { AttachMode::Start };
-                operator.attach(disk, AttachOptions { host, mode, force, ..AttachOptions::default() }).await?
+                operator
+                    .attach(disk, AttachOptions { host, mode, force, vhost_user, ..AttachOptions::default() })
+                    .await?
             }
             Manager::Commands(lab) => {
                 let mut arguments = vec!["disk", "attach", disk, "--host", &host, "--json"];
                 arguments.extend(force.then_some("--force"));
+                arguments.extend(vhost_user.then_some("--vhost-user"));
                 arguments.extend((arrival == Arrival::Incoming).then_some("--incoming"));
                 serde_json::from_slice(&run(lab, &arguments).await?)?
             }
         };
-        Ok(Some(attached.token))
+        Ok(Some(attached))
     }
 
     pub async fn detach(&self, disk: &str, token: Token) -> Result<()> {

@@ -14,16 +14,18 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinHandle;
 
 use super::disk_name;
+use super::virtio::Device;
 use crate::cluster::{Arrival, Lab, Manager};
 
 /// Commands under way at once. It bounds the processes if each command is one. Waiting for a turn counts as waiting.
 const COMMANDS_AT_ONCE: usize = 256;
 
-/// The token, if the disk needs one.
-type Answer = io::Result<Option<Token>>;
+/// The token, if the disk needs one. Over vhost-user also the opened device, since its driver blocks while it opens.
+type Answer = io::Result<(Option<Token>, Option<Box<Device>>)>;
 
 pub struct Attacher {
     manager: Arc<Manager>,
+    vhost_user: bool,
     turns: Arc<Semaphore>,
     /// By seat.
     under_way: HashMap<usize, (JoinHandle<()>, oneshot::Receiver<Answer>)>,
@@ -34,7 +36,7 @@ pub struct Attacher {
 
 impl Attacher {
     /// Without a lab, desktops use their disks' plain names.
-    pub fn new(lab: Option<&Path>) -> anyhow::Result<Attacher> {
+    pub fn new(lab: Option<&Path>, vhost_user: bool) -> anyhow::Result<Attacher> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let manager = match lab {
             Some(dir) => runtime.block_on(Manager::for_load(&Lab::open(dir)?))?,
@@ -42,6 +44,7 @@ impl Attacher {
         };
         Ok(Attacher {
             manager: Arc::new(manager),
+            vhost_user,
             turns: Arc::new(Semaphore::new(COMMANDS_AT_ONCE)),
             under_way: HashMap::new(),
             bell: Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?),
@@ -59,10 +62,10 @@ impl Attacher {
 
     pub fn begin(&mut self, seat: usize, desktop: u32, host: usize, arrival: Arrival) {
         let (manager, turns, bell) = (self.manager.clone(), self.turns.clone(), self.bell.clone());
-        let (sender, receiver) = oneshot::channel();
+        let (vhost_user, (sender, receiver)) = (self.vhost_user, oneshot::channel());
         let task = self.runtime.spawn(async move {
             let _turn = turns.acquire().await;
-            let answer = manager.attach(&disk_name(desktop), host, arrival).await;
+            let answer = attach(&manager, &disk_name(desktop), host, arrival, vhost_user).await;
             _ = sender.send(answer.map_err(|error| io::Error::other(format!("{error:#}"))));
             _ = rustix::io::write(&bell, &1u64.to_ne_bytes());
         });
@@ -88,4 +91,18 @@ impl Attacher {
         let detaches = futures::stream::iter(desktops).map(detach);
         self.runtime.block_on(detaches.buffer_unordered(COMMANDS_AT_ONCE).try_collect())
     }
+}
+
+async fn attach(
+    manager: &Manager,
+    disk: &str,
+    host: usize,
+    arrival: Arrival,
+    vhost_user: bool,
+) -> anyhow::Result<(Option<Token>, Option<Box<Device>>)> {
+    if !vhost_user {
+        return Ok((manager.attach(disk, host, arrival).await?, None));
+    }
+    let (token, socket) = manager.attach_over_vhost_user(disk, host, arrival).await?;
+    Ok((Some(token), Some(Box::new(tokio::task::spawn_blocking(move || Device::open(&socket)).await??))))
 }

@@ -30,6 +30,9 @@ pub struct Desktops {
     /// The folder of the lab in which to attach their disks. Without it, they open them by their plain names
     #[arg(long)]
     lab: Option<PathBuf>,
+    /// Use each attachment's vhost-user socket in the place of NBD
+    #[arg(long, requires = "lab")]
+    vhost_user: bool,
     /// How many processes those desktops are dealt to
     #[arg(long, default_value_t = 1)]
     shares: usize,
@@ -56,7 +59,7 @@ impl Desktops {
         let plan: Plan = json_file::read(&self.plan)?;
         std::fs::create_dir_all(&self.ledgers)?;
         let desktops = self.prepare(&plan)?;
-        let attacher = Attacher::new(self.lab.as_deref())?;
+        let attacher = Attacher::new(self.lab.as_deref(), self.vhost_user)?;
         let progress = |ready: usize| writeln!(std::io::stdout(), "{ready}");
         progress(0)?;
         let generator = Generator::new(desktops, attacher, self.hosts.clone(), plan.outages, self.start()?)?;

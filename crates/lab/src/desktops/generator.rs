@@ -10,9 +10,10 @@ use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
 use super::attacher::Attacher;
-use super::connection::{Connection, Endpoint};
+use super::connection::{Connection, Endpoint, Transport};
 use super::desktop::Desktop;
 use super::so_far::{Saver, SoFar};
+use super::virtio::Device;
 use super::{Outage, Outcome, disk_name};
 use crate::cluster::{Arrival, export_name};
 
@@ -39,6 +40,7 @@ enum Plug {
     Off,
     Attaching { since: Duration },
     Open(Connection),
+    Virtio(Box<Device>),
 }
 
 /// A desktop, and how it is plugged in.
@@ -122,15 +124,20 @@ impl Generator {
             let has_attached = events.iter().any(|event| event.data.u64() == ATTACHER);
             // Every answer is taken and timed before any is checked, so that checking isn't counted as waiting.
             for seat in events.drain(..).map(|event| event.data.u64()).filter(|key| *key < ATTACHER) {
-                let Plug::Open(connection) = &mut self.seats[seat as usize].plug else { continue };
-                let received = connection.receive();
+                let received = match &mut self.seats[seat as usize].plug {
+                    Plug::Open(connection) => connection.receive(),
+                    Plug::Virtio(device) => device.poll(),
+                    Plug::Off | Plug::Attaching { .. } => continue,
+                };
                 arrivals.push((seat as usize, received, self.now()));
             }
             for (seat, received, at) in arrivals.drain(..) {
                 received.and_then(|()| self.serve(seat, Some(at))).or_else(|error| self.fail(seat, &error))?;
             }
-            for (seat, token) in if has_attached { self.attacher.answers() } else { Vec::new() } {
-                token.and_then(|token| self.connect(seat, token)).or_else(|error| self.fail(seat, &error))?;
+            for (seat, answer) in if has_attached { self.attacher.answers() } else { Vec::new() } {
+                answer
+                    .and_then(|(token, device)| self.connect(seat, token, device))
+                    .or_else(|error| self.fail(seat, &error))?;
             }
             self.ring_alarms(&mut progress, saver)?;
         }
@@ -201,20 +208,36 @@ impl Generator {
     /// Lets a desktop do all that it can: power on, take the answers that `arrived`, and send what is due.
     fn serve(&mut self, index: usize, arrived: Option<Duration>) -> io::Result<()> {
         let seat = &mut self.seats[index];
-        let Plug::Open(connection) = &mut seat.plug else { return self.power_on(index) };
-        if let Some(at) = arrived {
-            seat.desktop.handle_replies(connection, at, &mut self.outcome)?;
-        }
-        let now = self.start.elapsed();
-        let next = seat.desktop.issue(connection, now, &mut self.outcome);
-        if connection.send()? == seat.awaits_room {
-            seat.awaits_room = !seat.awaits_room;
-            let interest = if seat.awaits_room { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
-            epoll::modify(&self.poll, connection.socket(), EventData::new_u64(index as u64), interest)?;
-        }
+        let (desktop, outcome, start) = (&mut seat.desktop, &mut self.outcome, self.start);
+        let next = match &mut seat.plug {
+            Plug::Off | Plug::Attaching { .. } => return self.power_on(index),
+            Plug::Open(connection) => {
+                let next = take_turn(desktop, connection, arrived, start, outcome)?;
+                if connection.send()? == seat.awaits_room {
+                    seat.awaits_room = !seat.awaits_room;
+                    let interest = if seat.awaits_room { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
+                    epoll::modify(&self.poll, connection.socket(), EventData::new_u64(index as u64), interest)?;
+                }
+                next
+            }
+            // Sending also takes the answers that have come meanwhile, and no interrupt need follow for those.
+            Plug::Virtio(device) => {
+                let mut arrived = arrived;
+                loop {
+                    let next = take_turn(desktop, &mut **device, arrived, start, outcome)?;
+                    device.poll()?;
+                    if !device.has_answers() {
+                        break next;
+                    }
+                    arrived = Some(start.elapsed());
+                }
+            }
+        };
         // A ready desktop stays connected, as a running VM does.
-        if !seat.ready && seat.desktop.is_ready(now) {
-            connection.rest();
+        if !seat.ready && seat.desktop.is_ready(start.elapsed()) {
+            if let Plug::Open(connection) = &mut seat.plug {
+                connection.rest();
+            }
             seat.ready = true;
             self.ready += 1;
         }
@@ -235,19 +258,25 @@ impl Generator {
         };
         seat.host = *host;
         if !self.attacher.is_needed() {
-            return self.connect(index, None);
+            return self.connect(index, None, None);
         }
         seat.plug = Plug::Attaching { since: now };
         self.attacher.begin(index, number, seat.host, std::mem::replace(&mut seat.arrival, Arrival::Restart));
         Ok(())
     }
 
-    fn connect(&mut self, index: usize, token: Option<Token>) -> io::Result<()> {
+    fn connect(&mut self, index: usize, token: Option<Token>, device: Option<Box<Device>>) -> io::Result<()> {
         let (now, seat) = (self.now(), &mut self.seats[index]);
         if let Plug::Attaching { since } = seat.plug {
             self.outcome.attaches.record(now - since);
         }
         seat.token = token;
+        if let Some(mut device) = device {
+            let key = EventData::new_u64(index as u64);
+            epoll::add(&self.poll, device.interrupts(), key, EventFlags::IN | EventFlags::ET)?;
+            seat.plug = Plug::Virtio(device);
+            return self.serve(index, Some(now));
+        }
         let (_, endpoint) = self.endpoints.iter().find(|(host, _)| *host == seat.host).expect("its host was a choice");
         let connection = Connection::open(endpoint, export_name(&disk_name(seat.desktop.outcome.desktop), token))?;
         epoll::add(&self.poll, connection.socket(), EventData::new_u64(index as u64), EventFlags::IN)?;
@@ -295,4 +324,18 @@ impl Generator {
         }
         self.alarms.extend(at.map(|at| (at, Alarm::Desktop(index))));
     }
+}
+
+/// Says when the desktop's next request is due.
+fn take_turn(
+    desktop: &mut Desktop,
+    transport: &mut impl Transport,
+    arrived: Option<Duration>,
+    start: Instant,
+    outcome: &mut Outcome,
+) -> io::Result<Option<Duration>> {
+    if let Some(at) = arrived {
+        desktop.handle_replies(transport, at, outcome)?;
+    }
+    Ok(desktop.issue(transport, start.elapsed(), outcome))
 }

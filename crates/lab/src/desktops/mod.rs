@@ -1,4 +1,4 @@
-//! The load generator: desktops that use their disks over NBD, and check every byte they read.
+//! The load generator: desktops that use their disks over NBD or vhost-user, and check every byte they read.
 //!
 //! A [`Plan`] says which desktop does what, where and when. Each generator process plays its share of a plan and
 //! leaves an [`Outcome`], and a [`Ledger`] of what each disk must now hold.
@@ -12,6 +12,7 @@ mod ledger_copy;
 mod outcome;
 mod so_far;
 mod split;
+mod virtio;
 
 use blockpool_workload::{ledger, load, plan, script};
 
@@ -27,3 +28,4 @@ pub use script::{Playhead, Script, Step};
 pub use so_far::SoFar;
 pub use split::Split;
 pub use trace::Kind;
+pub use virtio::Device;

@@ -79,9 +79,10 @@ impl Machine {
         let is_here = |desktop: &&Assignment| hosts.contains(&desktop.host);
         let desktops: Vec<Assignment> = desktops.iter().filter(is_here).cloned().collect();
         let plan = Plan { seed: self.description.setup.seed, desktops, outages: play.outages.clone() };
+        let through = self.description.setup.conditions.through;
         let ledger_copy = self.ledger_copy_address().filter(|_| !play.earlier);
         Ok((
-            Generators::prepare(&plan, &self.lab, &hosts, play.generators.max(1), &self.work, ledger_copy)?,
+            Generators::prepare(&plan, &self.lab, &hosts, play.generators.max(1), &self.work, ledger_copy, through)?,
             plan.desktops.len(),
         ))
     }

@@ -48,6 +48,8 @@ impl Start {
 pub enum Through {
     /// QEMU's block layer, and NBD
     Qemu,
+    /// The host's vhost-user socket, with no QEMU on the way, as for a guest under KVM
+    VhostUser,
     /// The rival: QEMU's block layer, and one file in the page cache with io_uring. Needs --reads-only
     PageCache,
 }
@@ -89,7 +91,7 @@ pub struct Conditions {
     /// While desktops run, so many threads spin on each host's cores, as guests' processors would
     #[arg(long, value_name = "COUNT", requires = "host_cores")]
     pub busy_guests: Option<usize>,
-    /// In `warm-boots`, each desktop is a virtio driver, whose requests go this way
+    /// In `warm-boots`, each desktop is a virtio driver, whose requests go this way. Storms take `vhost-user` too
     #[arg(long, value_enum)]
     pub through: Option<Through>,
     /// Those desktops leave out their writes and flushes

@@ -9,6 +9,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 
+use super::conditions::Through;
 use crate::cluster::Lab;
 use crate::desktops::{Endpoint, Outcome, Plan};
 use crate::json_file;
@@ -30,6 +31,7 @@ impl Generators {
         count: usize,
         dir: &Path,
         ledger_copy: Option<SocketAddr>,
+        through: Option<Through>,
     ) -> Result<Generators> {
         let plan_path = dir.join("plan.json");
         json_file::write(&plan_path, plan)?;
@@ -41,6 +43,7 @@ impl Generators {
             command.arg("desktops").args([format!("--shares={shares}"), format!("--share={share}")]);
             command.args(hosts.iter().map(|(host, endpoint)| format!("--host={host}={endpoint}")));
             command.args(ledger_copy.map(|address| format!("--ledger-copy={address}")));
+            command.args((through == Some(Through::VhostUser)).then_some("--vhost-user"));
             command.arg("--lab").arg(lab.dir());
             command.arg("--plan").arg(&plan_path).arg("--ledgers").arg(ledgers(dir)).arg("--out").arg(&out);
             let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;

@@ -73,7 +73,15 @@ impl Rig<'_> {
     /// The slow part of playing a plan.
     pub fn prepare(&self, plan: &Plan) -> Result<Generators> {
         let hosts: Vec<usize> = (0..self.scale().hosts).collect();
-        Generators::prepare(plan, self.lab, &hosts, self.setup.generators, self.work.path(), None)
+        Generators::prepare(
+            plan,
+            self.lab,
+            &hosts,
+            self.setup.generators,
+            self.work.path(),
+            None,
+            self.setup.conditions.through,
+        )
     }
 
     pub fn play_prepared<T: Send>(

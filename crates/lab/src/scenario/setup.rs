@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::conditions::Through;
 use super::other_build::is_early_lab;
 use super::{Conditions, Rival, Scale, Scenario, Start};
 use crate::cluster::{Backend, LabSpec};
@@ -59,8 +60,13 @@ impl Setup {
         ensure!(self.scenario.is_storm() || start == Start::Cold && !vary, "--start and --vary are only for storms");
         ensure!(self.against != Rival::Array || start == Start::Cold, "the bare array always starts cold");
         ensure!(start.has_earlier_storm() || self.conditions.day_writes.is_none(), "this start has no day before it");
-        let has_own_guests = self.scenario == Scenario::WarmBoots && self.against != Rival::Array;
-        ensure!(has_own_guests || self.conditions.through.is_none(), "--through is only for `warm-boots` with hosts");
+        let Conditions { through, reads_only, .. } = self.conditions;
+        let is_vhost_storm = self.scenario.is_storm() && through == Some(Through::VhostUser) && !reads_only;
+        ensure!(
+            through.is_none()
+                || self.against != Rival::Array && (self.scenario == Scenario::WarmBoots || is_vhost_storm),
+            "--through is only for `warm-boots` with hosts, and `--through vhost-user` also for storms"
+        );
         ensure!(
             !self.conditions.alike && !prewarm && start != Start::SecondMorning
                 || !self.programs.as_deref().is_some_and(is_early_lab),

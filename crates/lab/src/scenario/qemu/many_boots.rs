@@ -1,5 +1,6 @@
-//! `warm-boots` as users run it: each desktop has a thread and a QEMU of its own.
+//! `warm-boots` as users run it: each desktop has a thread, and a QEMU of its own unless it uses vhost-user.
 
+use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::Instant;
 
@@ -9,10 +10,10 @@ use serde_json::json;
 
 use super::cached_file::CachedFile;
 use super::daemon::{Daemon, Storage, Thread};
-use super::guest::{self, Device};
+use super::guest;
 use crate::cluster::{Arrival, Manager, export_name};
 use crate::content::Image;
-use crate::desktops::{Assignment, Desktop, Kind, Ledger, Outcome, disk_name};
+use crate::desktops::{Assignment, Desktop, Device, Kind, Ledger, Outcome, disk_name};
 use crate::scenario::conditions::Through;
 use crate::scenario::figures;
 use crate::scenario::report::Findings;
@@ -29,24 +30,34 @@ pub fn run(rig: &Rig, desktops: &[Assignment], through: Through) -> Result<Findi
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (manager, mut tokens) = (Manager::by_commands(rig.lab)?, Vec::new());
-    let start_qemu = |desktop: &Assignment| {
+    let mut qemus = Vec::new();
+    let socket_for = |desktop: &Assignment| {
         let (disk, dir) = (disk_name(desktop.desktop), folder.path().join(desktop.desktop.to_string()));
         std::fs::create_dir(&dir)?;
-        if through == Through::PageCache {
-            return Daemon::start(&dir, Storage::File { path: &path, aio: "io_uring" }, Thread::Main);
-        }
-        let token = runtime.block_on(manager.attach(&disk, 0, Arrival::Start))?;
-        tokens.extend(token.map(|token| (disk.clone(), token)));
-        Daemon::start(&dir, Storage::Nbd { socket: &socket, disk: &export_name(&disk, token) }, Thread::Main)
+        let qemu = match through {
+            Through::PageCache => Daemon::start(&dir, Storage::File { path: &path, aio: "io_uring" }, Thread::Main)?,
+            Through::Qemu => {
+                let token = runtime.block_on(manager.attach(&disk, 0, Arrival::Start))?;
+                tokens.extend(token.map(|token| (disk.clone(), token)));
+                Daemon::start(&dir, Storage::Nbd { socket: &socket, disk: &export_name(&disk, token) }, Thread::Main)?
+            }
+            Through::VhostUser => {
+                let (token, socket) = runtime.block_on(manager.attach_over_vhost_user(&disk, 0, Arrival::Start))?;
+                tokens.push((disk, token));
+                return Ok(socket);
+            }
+        };
+        let socket = qemu.socket().to_owned();
+        qemus.push(qemu);
+        Ok(socket)
     };
-    let qemus: Vec<Daemon> = desktops.iter().map(start_qemu).collect::<Result<_>>()?;
+    let sockets: Vec<PathBuf> = desktops.iter().map(socket_for).collect::<Result<_>>()?;
 
     let (pids, stolen_before) = (Vec::from_iter(qemus.iter().map(Daemon::pid)), stolen_s()?);
     let (mut qemu_cpu, (opened, opening)) = (cpu_time(&pids)?, mpsc::channel::<()>());
     let seen = std::thread::scope(|scope| {
-        let spawn = |(desktop, qemu): (&Assignment, &Daemon)| {
-            let (desktop, socket, opened, requests) =
-                (desktop.clone(), qemu.socket().to_owned(), opened.clone(), &requests);
+        let spawn = |(desktop, socket): (&Assignment, PathBuf)| {
+            let (desktop, opened, requests) = (desktop.clone(), opened.clone(), &requests);
             let (starter, start) = mpsc::channel();
             let boot = move || {
                 let (device, desktop) = (Device::open(&socket), guest::desktop(&desktop, image, requests));
@@ -55,7 +66,7 @@ pub fn run(rig: &Rig, desktops: &[Assignment], through: Through) -> Result<Findi
             };
             (starter, scope.spawn(boot))
         };
-        let (starters, threads): (Vec<_>, Vec<_>) = desktops.iter().zip(&qemus).map(spawn).unzip();
+        let (starters, threads): (Vec<_>, Vec<_>) = desktops.iter().zip(sockets).map(spawn).unzip();
         drop(opened);
         opening.iter().for_each(drop);
         let play = |start| {

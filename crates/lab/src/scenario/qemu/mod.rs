@@ -50,7 +50,7 @@ pub(super) fn run(rig: &Rig) -> Result<Findings> {
     let _cached = CachedFile::create(&file, image, &reads)?;
     let boot_on = |daemon: &Daemon| {
         let (mut device, mut desktop) =
-            (guest::Device::open(daemon.socket())?, guest::desktop(&clone(1, scale.boot()), image, &reads));
+            (crate::desktops::Device::open(daemon.socket())?, guest::desktop(&clone(1, scale.boot()), image, &reads));
         let outcome = guest::boot(&mut device, &mut desktop, Instant::now())?;
         outcome.check().map(|()| outcome)
     };
