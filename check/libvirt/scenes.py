@@ -1,7 +1,9 @@
 """Each scene begins and ends with the VM at work on `stage.here`, and runs no blockpool command for it."""
 
 import json
+import os
 import re
+import signal
 import statistics
 from collections.abc import Callable
 
@@ -282,14 +284,35 @@ def vhost_user(stage: Stage) -> None:
     stage.blockpool("libvirt", "resize", VM, "raw", "--size", "1G")
     stage.lab("restart", stage.here.name)
     stage.assert_works()
-    print(stage.here.virsh("snapshot-create-as", VM, "internal").fails())
-    print(stage.here.virsh("blockcopy", VM, "vda", stage.work / "copy", "--transient-job").fails())
+    stage.here.virsh("snapshot-create-as", VM, "internal").fails("require all disks")
+    stage.here.virsh("blockcopy", VM, "vda", stage.work / "copy", "--transient-job").fails("not supported")
     stage.here.virsh("managedsave", VM).succeeds()
     stage.assert_detached()
     stage.here.virsh("start", VM).succeeds()
     stage.assert_works()
-    for _ in range(3):
-        stage.migrate()
+    stage.migration("--postcopy").fails("postcopy")
+    stage.migrate()
+    migration = stage.slow_migration()
+    stage.here.virsh("domjobabort", VM).succeeds()
+    migration.fails("cancel")
+    stage.assert_works()
+    for is_source in True, False:
+        migration = stage.slow_migration()
+        stage.lab("restart", (stage.here if is_source else stage.there).name, "--kill")
+        stage.assert_works()
+        stage.full_speed()
+        migration.succeeds()
+        stage.move()
+        stage.assert_works()
+    # The guest leaves with the requests that its daemon has left open.
+    migration = stage.slow_migration()
+    source = stage.here.name
+    os.kill(stage.pid_of(source), signal.SIGKILL)
+    stage.full_speed()
+    migration.succeeds()
+    stage.move()
+    stage.assert_works()
+    stage.lab("restart", source)
 
 
 @scene

@@ -112,9 +112,12 @@ class Stage:
     def lab(self, verb: str, *words: object) -> None:
         Command([str(word) for word in [self._programs / "blockpool-lab", verb, self.work / "lab", *words]]).succeeds()
 
+    def pid_of(self, node: str) -> int:
+        return int(json.loads((self.work / "lab" / "run" / f"{node}.json").read_text())["pid"])
+
     @contextlib.contextmanager
     def paused(self, node: str) -> Iterator[None]:
-        pid = json.loads((self.work / "lab" / "run" / f"{node}.json").read_text())["pid"]
+        pid = self.pid_of(node)
         os.kill(pid, signal.SIGSTOP)
         try:
             yield
