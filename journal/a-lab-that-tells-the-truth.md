@@ -1,7 +1,7 @@
 # Conditions that real storms have
 
 **The problem.** The lab's images shared half of their content in pairs, its hosts didn't prewarm, and its links were loopback. So it hid what bound the storm on
-sixty machines: hosts that move blocks while desktops boot, and writes that queue behind them. The [further conditions](../docs/scenarios.md#further-conditions) stand beside the old ones, which are unchanged.
+sixty machines: hosts that move blocks while desktops boot, and writes that queue behind them. The [further conditions](../docs/measuring.md#further-conditions) stand beside the old ones, which are unchanged.
 
 ## Giving 0.3.0 the same load
 
@@ -20,7 +20,7 @@ These were reasoned, and only the last was built.
 
 The test machines' kernel has `tbf` and no `netem`. A relay for each TCP connection would hide the delay from TCP, so packets go through a TUN device and a thread of the lab.
 
-0.3.0 doesn't say where a read was answered from, so the reads' parts of the wait are [an estimate](../docs/scenarios.md#the-parts-of-the-wait). It errs when links are slow.
+0.3.0 doesn't say where a read was answered from, so the reads' parts of the wait are [an estimate](../docs/measuring.md#the-parts-of-the-wait). It errs when links are slow.
 With round trips of 2 to 8 ms on a busy machine, one desktop waited 1.98 s for reads of over 4 ms, and the estimate gave other hosts and the array 1.39 s.
 
 ## The first figures

@@ -2,8 +2,8 @@
 
 The first desktops of an image waited for 10,574 misses in a row while the array was four fifths idle, and what they taught the pool
 was lost at every restart. Seven kinds of reading ahead tried to make up for that: within a page, extras, neighbours, streams,
-widened asks, boot orders and hearsay. [design.md](../docs/design.md#prefetch) has what replaced them (f0f1add), and
-[results.md](../docs/results.md#restarts-and-new-versions) the figures from real processes.
+widened asks, boot orders and hearsay. [design.md](../docs/policies.md#prefetch) has what replaced them (f0f1add), and
+[results.md](results.md#restarts-and-new-versions) the figures from real processes.
 
 Figures here are from the model (`crates/lab/examples/pool_model.rs`: no index, no destage, no limit on CPU), one run each. The
 variants were a line or two behind a switch, and are not commits. *Head* is `storm-head` with a quarter of the boot, *small* the first

@@ -46,7 +46,7 @@ A host with 16 MiB hardly ever cuts a batch that large, and `torture` noticed th
 In the model, `stream` went from 704,000 ops to 263,000, and `patch` from 0.90 s to 0.53. On real machines the storm wrote 119 GiB and drained in 164 s.
 On real processes (`8d779b3`), `stream` takes as many ops as with 0.1.0, but stalls for 5 s against 0.15. `login` waits 0.30 times as long, and drains in 128 s against 18.
 Small writes still cross the link twice, and `unaligned` misses its target at 1.11 times. So did a second generator's `patch-storm` at 1.15 (`cbd57be`).
-[results.md](../docs/results.md#with-direct-writes) has the runs.
+[results.md](results.md#with-direct-writes) has the runs.
 
 ## Wrong guesses
 

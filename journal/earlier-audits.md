@@ -132,7 +132,7 @@ These rest on tests by the code's own authors, or on nothing but reasoning. `e2e
 | No guest can reach a block by its fingerprint | Reasoning: no NBD request carries one |
 | A slow host, or one without the array, is passed by within seconds; a hung volume holds up no other disk | `isolation.rs` and `hung_volumes.rs` of the log, and `laggards.rs` of the pool. The third audit had such faults, but didn't time them |
 | A removed, replaced or shrunk volume is noticed (R19); an interrupted delete leaves each disk whole or gone (R22) | e2e `identity.rs` and `deleting.rs`, and [the attack](#the-attack-on-the-file-back-end-and-the-commands), with no load |
-| What a fault costs in time, and every other figure | The benchmarks in [results.md](../docs/results.md). Torture only demands recovery within 90 s |
+| What a fault costs in time, and every other figure | The benchmarks in [results.md](results.md). Torture only demands recovery within 90 s |
 
 Torture's hosts are 5 to 36 processes on one machine, with 16 or 48 MiB each. Its network loses packets or delivers them, and adds no
 delay of its own. A cut takes all three lanes between two hosts, never one alone. A kill closes the process's connections, which

@@ -48,7 +48,7 @@ to 187, and the reads of each block from 1.13 to 1.01. The aim is 50.
 
 ## On real machines
 
-[Four runs](../docs/results-fleet.md#with-direct-writes) gave 253 s for 0.1.0, 300 for this tree, 287 for 0.1.0 again, and 324 with 0.1.0's shorter lead. **The machines drift by as much as
+[Four runs](results-fleet.md#with-direct-writes) gave 253 s for 0.1.0, 300 for this tree, 287 for 0.1.0 again, and 324 with 0.1.0's shorter lead. **The machines drift by as much as
 the builds differ,** and in both comparisons so far the new build ran second. The next comparison should run it first. One difference does outlast the drift: 560 of a desktop's writes
 take 20 to 200 ms, against 180 and 240. Its cause is not known. The shorter lead left 480.
 

@@ -9,7 +9,7 @@ twice in that time: to the new owner, and from there to its peers.
 ## Options
 
 All runs were on one machine that other work kept overloaded (load 40 to 70 on 32 cores), with 8 hosts, ten handovers a run,
-old and new in turn. Figures are the median and the worst of each run, in ms. [results.md](../docs/results.md) has quiet ones.
+old and new in turn. Figures are the median and the worst of each run, in ms. [results.md](results.md) has quiet ones.
 
 **End the takeover on hosts that hold the log already** (`706581e`). The old owner or its peer becomes the first peer, so
 step 5 sends only fingerprints. The owner then moves the log to its own fixed peers by R3, while it serves. 72 MiB dirty:

@@ -58,7 +58,7 @@ are of variants that were never committed.
 
 A writer with 16 requests in flight that gets 8.6 writes a second waits 1.85 s for each, by Little's law, so the limit of 2 s
 leaves 8% for every unevenness. The table shows it missed. Past halfway the throttle's curve is now flatter (`9fde8a9`), so that
-the buffers take up a dip in destage. [results.md](../docs/results.md#writes) has the outcome. Part of that gain may be the
+the buffers take up a dip in destage. [results.md](results.md#writes) has the outcome. Part of that gain may be the
 buffers still filling slowly at the end of the 120 s; a longer burst has not been tried, and a deeper queue in the guest will wait longer.
 
 ## Still wrong

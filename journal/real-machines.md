@@ -1,7 +1,7 @@
 # What separate machines showed
 
 One machine hides the network: its round trip is a tenth as long, and steady. The figures are in
-[results-fleet.md](../docs/results-fleet.md); this is what they changed.
+[results-fleet.md](results-fleet.md); this is what they changed.
 
 ## A remote hit is not nearly a local one
 
@@ -113,7 +113,7 @@ is too eager for machines that stand still for tens of milliseconds now and then
 ## The model promised a win
 
 With misses that skip the index, no relays and the new rule for slow hosts, the model's cold storm took 0.83 of 0.1.0's time, with no change of
-peers or homes. On 60 machines it took [1.18 times as long](../docs/results-fleet.md#with-misses-that-go-straight-to-the-array) (30731d1, one run
+peers or homes. On 60 machines it took [1.18 times as long](results-fleet.md#with-misses-that-go-straight-to-the-array) (30731d1, one run
 each), with 164 changes of peers and 2,851 of homes. So the model showed the earlier loss, but it can't show that the loss has gone.
 
 The cause was not found. These are the leads:

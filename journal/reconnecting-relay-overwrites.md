@@ -13,6 +13,6 @@ must not in the second. NBD has no request that a server can make of the client 
 
 The host could tell them apart only if the source's write came after the destination's had arrived, as it does in the test. Even then it could only refuse the repeat, and over TCP nothing says that a new connection is that relay's and not a new VM's.
 
-[The operator's guide](../docs/operations.md) says not to let a relay reconnect.
+[The operator's guide](../docs/README.md) says not to let a relay reconnect.
 
 **Test.** `regressions/clients/reconnecting-relay-overwrites` is expected to fail.

@@ -50,7 +50,7 @@ In `backlog-crash` with 4 hosts of 600 MiB and 4,000 ops a second, a dead host's
   late bears a longer queue. That is the likely cause of the worse `storm-small`, harsher array and `workday`, but it has not been separated from the other
   changes. The short `workday` overloads the array with reads alone, and flatters the old design, which destages little in its first 30 s.
 - **Bytes.** Every write crosses the array's link twice. Where that link is the limit, as in the full storm on real machines, the log is a loss
-  ([results-fleet.md](../docs/results-fleet.md)).
+  ([results-fleet.md](results-fleet.md)).
 - **Shares are unequal until every backlog is full.** Hosts with few writers take all that is offered while others are slowed: Jain's index is 0.82 on 16
   hosts and 0.70 on 120, where it was above 0.9 and 0.95.
 - **A full array.** A disk that only overwrites used to need no new space. Now it can't be drained unless its batch fits.

@@ -99,7 +99,7 @@ on 13 threads of a busy machine. Bug 4 showed once in 120,000 seeds, so a bug te
 
 ## From 16 to 1,000 hosts
 
-The table is in [docs/results.md](../docs/results.md#from-16-to-1000-hosts-in-the-simulator). Three things grew with the
+The table is in [docs/results.md](results.md#from-16-to-1000-hosts-in-the-simulator). Three things grew with the
 cluster and were changed. The figures are per host.
 
 | What grew | Before | After |

@@ -35,7 +35,7 @@ two minutes. The test allows 10 changes.
 
 I considered TCP's own count of retransmissions, which noise can't touch. It would have been one more detector, outside the simulator's
 reach, and blind to a starved process. It is the next thing to try, since the pool still needed over 5 s in one run of three
-([results](../docs/results.md#what-one-disks-or-one-hosts-trouble-costs-the-others)).
+([results](results.md#what-one-disks-or-one-hosts-trouble-costs-the-others)).
 
 ## A home without the array
 

@@ -38,7 +38,7 @@ yields only to SIGKILL. So a hung request watches its thread for SIGKILL. It is 
 
 ## The storm
 
-At a5763ae, in turn on an otherwise idle machine with 32 cores. [results.md](../docs/results.md#on-the-file-back-end) has more figures.
+At a5763ae, in turn on an otherwise idle machine with 32 cores. [results.md](results.md#on-the-file-back-end) has more figures.
 
 | Storage wait, p99, s | seed 1 | seed 2 | seed 3 | median |
 |---|--:|--:|--:|--:|

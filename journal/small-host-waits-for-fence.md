@@ -4,7 +4,7 @@
 nothing was logged, although both live hosts had the array and etcd. A power cut then lost the 80 MiB. With a third host of 1 GiB the guest is served and nothing is lost. In a like scene with no VM started, the peer
 took the disk and had logged all within 6 s. Found by a tester of [the fix for full peers](full-peers-keep-writes-unlogged.md).
 
-**Promise.** P35 and P38. [operations.md](../docs/operations.md#while-a-former-owner-is-unfenced) says that such a disk isn't served before the fence. No document said that its writes stay unlogged.
+**Promise.** P35 and P38. [operations.md](../docs/fencing.md#while-a-former-owner-is-unfenced) says that such a disk isn't served before the fence. No document said that its writes stay unlogged.
 
 **Cause.** A log that doesn't fit is recovered in slices, which need every fence (`Takeover::has_fenced_enough`). The small host only tried again for room (`try_again_for_room`), and never left the disk to the peer that held the log.
 

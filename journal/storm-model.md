@@ -2,7 +2,7 @@
 
 Between `5d7203d` and `2db79e1` the cold storm's p99 went from 171 to 328 s, and nobody saw it until 120 hosts ran it. Twelve hosts showed a
 loss of 4% ([real-machines.md](real-machines.md)). `pool_model` couldn't show it either, since it had no index, no log and no machine that
-stands still. So the project needed the whole site in one process, with figures that CI can hold a change to. [lab.md](../docs/lab.md#the-storm-model)
+stands still. So the project needed the whole site in one process, with figures that CI can hold a change to. [lab.md](../docs/storm-model.md)
 says how to use it.
 
 ## Making it fit
@@ -35,7 +35,7 @@ All were set before the first run, and none was changed after it. *Estimate* mea
 | Constant | Value | Source |
 |---|---|---|
 | The array | 5 ms, an op for each 64 KiB, first come first served | The lab's stand-in |
-| Its link, on separate machines | 500 MB/s each way | The most writes that its machine took, in [results-fleet.md](../docs/results-fleet.md). It often took only 260 to 470 |
+| Its link, on separate machines | 500 MB/s each way | The most writes that its machine took, in [results-fleet.md](results-fleet.md). It often took only 260 to 470 |
 | Least round trip, noisy | 1.15 ms | "About 1.2 ms at best", there |
 | Jitter, noisy | Log-normal, median 0.1 ms each way, σ 1.2 | Fitted in a throw-away model of the pool to round trips of 1.4 ms in the median and 3.7 ms at p90 |
 | Standstills, noisy | 0.17 s for each second of running; log-normal, median 3 ms, at most 200 ms; σ 0.7 between machines | The same fit. One real machine lost up to 2.6 of its 6 cores |

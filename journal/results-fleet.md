@@ -22,7 +22,7 @@ in the order of the columns. Only the second was drained, and there every disk w
 ¹ `185be7a` with `MAX_LEAD_BLOCKS` at 2,048. It was not kept.
 
 The same build took 13% longer 25 minutes later, so differences of that size between single runs say nothing. At most about 22 GB were waiting to be logged, which is
-about a minute of the array's link. [The journal](../journal/full-links.md) has what was tried.
+about a minute of the array's link. [The journal](full-links.md) has what was tried.
 
 ## With misses that go straight to the array
 
@@ -46,14 +46,14 @@ These machines were slower than the earlier sets: `5d7203d` took 251 s here, and
 | The busiest host's CPU, times the mean | 1.15 | 1.38 | | |
 | Written to the array, GiB | 95 | 187 | | |
 
-Soon after the last desktop, the oldest write that wasn't logged was 279 s old. [The model](scoreboard.md) had predicted 0.83 times the
-wait, and no change of peers or homes: see [the journal](../journal/real-machines.md#the-model-promised-a-win).
+Soon after the last desktop, the oldest write that wasn't logged was 279 s old. [The model](../docs/scoreboard.md) had predicted 0.83 times the
+wait, and no change of peers or homes: see [the journal](real-machines.md#the-model-promised-a-win).
 
 ## With boot traces, the index and the redo log
 
 The hosts ran `353de54` unless a column says otherwise, under the load generator of `4e6f949`. Nothing after `53d575a` was run on
 separate machines. `5d7203d` ran under the same generator, with `--programs`. N was 1, links used TLS, and the hosts were dealt to six racks. The commands
-are those of [lab.md](lab.md#separate-machines), with `fleet init plan SCENARIO --failure-domains 6` and the options given here.
+are those of [lab.md](../docs/lab.md#separate-machines), with `fleet init plan SCENARIO --failure-domains 6` and the options given here.
 
 There were three sets of virtual machines, in use at the same time, which may have slowed each other. Each had three of 1 core for etcd, and one of 8 cores for the array.
 
@@ -101,7 +101,7 @@ The target for the p99 was 0.7 times that of `5d7203d`. It is **missed**, at 1.9
   The run was stopped there, so the times until all was logged and applied are not known.
   `5d7203d` had drained 79 s after the last desktop of its shorter run.
 
-Peak RSS was 21 MiB over `--memory`. [The journal](../journal/real-machines.md#the-index-halves-a-cold-storms-pace) has where the time went.
+Peak RSS was 21 MiB over `--memory`. [The journal](real-machines.md#the-index-halves-a-cold-storms-pace) has where the time went.
 
 ### `rush`, after a restart
 
@@ -146,7 +146,7 @@ Every byte read was checked, and so was the array after the drain, with the one 
 **Each figure is from a single run**, except under [Sixteen hosts](#sixteen-hosts), and each run had a new seed. The processors
 of such machines differ by up to a factor of two. The runs of `879b5b6`, `e9c5a19` and `07abbf4` shared one set of machines,
 and those of `312b95b`, `a3a7ab6` and `6b41257` were made earlier, on others. The reports are in
-[results/fleet.json](results/fleet.json). The commands are those of [lab.md](lab.md#separate-machines), with
+[results/fleet.json](results/fleet.json). The commands are those of [lab.md](../docs/lab.md#separate-machines), with
 `fleet init plan SCENARIO --failure-domains 6` and the options given here.
 
 The network is slower than a real site's, and uses the machines' own cores: a round trip of about 1 ms, 247 MiB/s for one stream,
@@ -180,12 +180,12 @@ up to 1,900 of a probe that timed the array. The destage of 321 GiB keeps the ar
 shorter drain may be due to a faster machine.
 
 Neither the RSS of `6b41257` nor its one very slow desktop has come back. Hosts have since learned to
-[shrink their cache](../journal/memory-limit.md) when they overrun. The slow desktop was never explained.
+[shrink their cache](memory-limit.md) when they overrun. The slow desktop was never explained.
 
 **The slowest desktops are the first.** Their images take about 160 s to load, and all who power on before then end together:
 the median wait is 127 s for those of the first 20 s, 49 s for those that start at 80 s, and 10 to 12 s from 160 s on. Meanwhile
 the array has no queue, and reads take at most a fifth or so of its ops. Each new page costs a round trip to its home and one to the
-array, one after another. [The journal](../journal/real-machines.md#where-a-cold-miss-goes) has the parts.
+array, one after another. [The journal](real-machines.md#where-a-cold-miss-goes) has the parts.
 
 ### Against `per-host`
 

@@ -1,19 +1,19 @@
 # Results
 
-[scenarios.md](scenarios.md) says what each run is, and [lab.md](lab.md) how to repeat it. A figure is the median of
+[scenarios.md](../docs/scenarios.md) says what each run is, and [lab.md](../docs/lab.md) how to repeat it. A figure is the median of
 its runs, with their range in brackets; the range of a ratio pairs the best run of one side with the worst of the
 other. [The last table](#the-runs) gives each measurement's command, scale, commit and machine. In every run all bytes
 were checked, links used TLS, and writes had one peer.
 
-**No figure here is of the present store,** for which there are [the benchmarks](benchmarks.md) and [the scoreboard](scoreboard.md). Most tables are of version 0.1.0 or earlier, and have not been measured again since the index, boot traces and the redo log
+**No figure here is of the present store,** for which there are [the benchmarks](../docs/benchmarks.md) and [the scoreboard](../docs/scoreboard.md). Most tables are of version 0.1.0 or earlier, and have not been measured again since the index, boot traces and the redo log
 came. Some are known to have got worse. The newest figures are under [With direct writes](#with-direct-writes), and
 replace those of the same loads further down. Others since 0.1.0 are under [Restarts and new versions](#restarts-and-new-versions) and in
-[the redo log's journal](../journal/redo-log.md#three-designs).
+[the redo log's journal](redo-log.md#three-designs).
 
 ## With direct writes
 
 Each figure is the median of three runs, in turn with 0.1.0 (5d7203d), and **the brackets here hold the worst run.** The verdicts are
-[the lab's](lab.md#comparing-two-builds). These runs were started by hand and their reports were not kept, so they are not in the generated tables.
+[the lab's](../docs/lab.md#comparing-two-builds). These runs were started by hand and their reports were not kept, so they are not in the generated tables.
 
 ### The lab's loads that write
 
@@ -86,7 +86,7 @@ That would **miss** the full burst's targets for the writers' p99 and the longes
 
 ### A second load generator, and `storm-small`
 
-At cbd57be, which is before the present [rule for what is written directly](../journal/direct-writes.md#how-much-to-write-directly), on the stand-in array. Each load had 16 of 32 cores, with
+At cbd57be, which is before the present [rule for what is written directly](direct-writes.md#how-much-to-write-directly), on the stand-in array. Each load had 16 of 32 cores, with
 others running beside it. No read was wrong in the 36 runs.
 
 All but `storm-small` come from a generator that shares no code with the lab and **is not in this repository.** Its desktops differ from each other, and read profiles that nobody else has.
@@ -108,7 +108,7 @@ They run on 16 hosts of 512 MiB, with 20,000 array ops a second, unless the tabl
 
 ## Two builds in turn
 
-[The scoreboard on real processes](lab.md#comparing-two-builds). *Before* and *now* are medians. Rows that haven't been played are left out.
+[The scoreboard on real processes](../docs/lab.md#comparing-two-builds). *Before* and *now* are medians. Rows that haven't been played are left out.
 
 <!-- generated: scoreboard -->
 
@@ -162,7 +162,7 @@ best p99 was 120 s (b5cd288), which blockpool beats 13 times.
 <!-- end -->
 
 The gain over the baseline costs a third more array reads, for read-ahead that is never used, and more CPU, for
-[polling](../journal/event-loop.md) on cores that would be idle, which is gone now. The p99 is now the array's: a model with no limit on CPU gives 8.6 s.
+[polling](event-loop.md) on cores that would be idle, which is gone now. The p99 is now the array's: a model with no limit on CPU gives 8.6 s.
 
 The charts are of the first runs.
 A read counts as from the array if it waited for an array read, even one that it shared with others.
@@ -175,7 +175,7 @@ A read counts as from the array if it waited for an array read, even one that it
 
 ### On the file back end
 
-The same storm, with the hosts on [the slow mount](lab.md#the-slow-mount), which has the stand-in array's latency and budget. The p99
+The same storm, with the hosts on [the slow mount](../docs/lab-faults.md#the-slow-mount), which has the stand-in array's latency and budget. The p99
 must be within 1.25 times the stand-in's, and is 1.05 times (0.98–1.07). These are all six runs: at a5763ae, in turn, on an otherwise idle
 machine with 32 cores of an AMD EPYC, with `blockpool-lab run storm-small --backend stand-in|mount --seed S`.
 
@@ -191,7 +191,7 @@ machine with 32 cores of an AMD EPYC, with `blockpool-lab run storm-small --back
 | Drain, s (limit 18.7) | 1.74, 1.96, 2.65 | 4.94, 5.81, 4.75 |
 
 The extra ops are the file back end's own: opening volumes, checking the marker and each volume's identity, and looking for fence
-requests. Cloning is not measured. [The journal](../journal/slow-mount.md) has more.
+requests. Cloning is not measured. [The journal](slow-mount.md) has more.
 
 ## Reads
 
@@ -226,7 +226,7 @@ Over all runs, a host's peak RSS exceeded `--memory` by at most 53 MiB, in `one-
 <!-- end -->
 
 That is one host in one of three runs; the others were 36 and 46 MiB over, and no other scenario passed 33. I suspect the host that
-takes in eight streams at once, but have not shown it. Before the daemon [watched its own size](../journal/memory-limit.md), one full storm went 90 MiB over and one collapsed `scan` 49.7.
+takes in eight streams at once, but have not shown it. Before the daemon [watched its own size](memory-limit.md), one full storm went 90 MiB over and one collapsed `scan` 49.7.
 The two full storms since were 5 MiB under and 3 over.
 
 **On a second machine,** a virtual one with 32 cores of an AMD EPYC, warm waits are longer. These are `alone` and `morning` at
@@ -246,7 +246,7 @@ EPYC a lone desktop is probably a little slower for the polling, which flatters 
 median is 2.7 times.
 
 `hot-blocks` is within its limit as the lab runs it, with hosts starting over a few seconds. If all start within one round trip
-and read 64 KiB at a time, the model gives [four times the mean](../journal/hot-pages.md). Its requests fall with more desktops
+and read 64 KiB at a time, the model gives [four times the mean](hot-pages.md). Its requests fall with more desktops
 because slower hosts are further apart, and prefetch more.
 
 `scan` counts any read slower than 5 ms as a miss, so it needs a quiet machine. Three earlier runs (a3a7ab6) on an overloaded one
@@ -286,7 +286,7 @@ fell by 0.9, 3.8 and 19.6 points.
 <!-- end -->
 
 These were run by hand on a 32-core EPYC that ran nothing else, so they are not in the table. 5d7203d polls by default, and later
-commits don't. [journal/boot-traces.md](../journal/boot-traces.md) has the reasons behind them.
+commits don't. [journal/boot-traces.md](boot-traces.md) has the reasons behind them.
 
 **Cold,** three runs in turn. Each ran `storm-head` and `storm-small` side by side, which slows both. ab92588 has an index.
 
@@ -400,8 +400,8 @@ slowed to a trickle, with waits of up to 16 s. Uncached reads wait the whole min
 **On the harsher array** the storm's writes alone are 82 s of the array's time, so the backlog peaks at 1.4 GiB and needs 45 s to
 drain. By the rule for storms, that run would not count.
 
-The policies that lost are in [journal/pacing.md](../journal/pacing.md) and
-[journal/destage-order.md](../journal/destage-order.md). One weakness remains: among writers that are being slowed, those on a
+The policies that lost are in [journal/pacing.md](pacing.md) and
+[journal/destage-order.md](destage-order.md). One weakness remains: among writers that are being slowed, those on a
 host with a long or noisy path to the array get less than their share.
 
 ## Single requests
@@ -425,10 +425,10 @@ the clones are compared with their image, and the array with the written disk. T
 
 Three earlier rounds of nearly the same code (d536819) gave 3.9 to 4.4 for the 128 KiB. The latencies at depth 1 depend on polling:
 a chain of remote hits or of writes keeps two hosts spinning, at five times nbdkit's CPU.
-[journal/event-loop.md](../journal/event-loop.md) has that, and the profiles behind the two misses.
+[journal/event-loop.md](event-loop.md) has that, and the profiles behind the two misses.
 
 The daemon has since lost polling and two helper threads, and the targets for single requests' p50 and for writes a second are withdrawn.
-[journal/fewer-threads.md](../journal/fewer-threads.md) has the newer figures.
+[journal/fewer-threads.md](fewer-threads.md) has the newer figures.
 
 ## Peaks of writes
 
@@ -505,7 +505,7 @@ All are within their limits, the first only just.
 
 ## What one disk's or one host's trouble costs the others
 
-Three runs of [`isolation`](scenarios.md#isolation) at 66a7396, two troubles at a time, on a virtual machine with 32 cores of an AMD
+Three runs of [`isolation`](../docs/scenarios.md#isolation) at 66a7396, two troubles at a time, on a virtual machine with 32 cores of an AMD
 EPYC. Every answer was right. Each cell gives the runs in order. The targets are a longest wait of 1.5 s, and a p99 within three
 times the normal one from 5 s on.
 
@@ -584,7 +584,7 @@ sizes and say nothing of a real storm. One host in 16 crashes and restarts. Ever
 The cluster is split into cells of at most about 128 hosts, so links, messages, the directory and the list of members stop
 growing there. **No cost grows faster than the logarithm.** Changes of membership heard grow by about 130 for each doubling,
 since hosts join one by one here and each split makes a host list its cell again. Before cells bounded them, there were 1,124
-at 1,000 hosts. [The journal](../journal/membership.md) has the figures for a real etcd with 1,000 members, and for its stalls.
+at 1,000 hosts. [The journal](membership.md) has the figures for a real etcd with 1,000 members, and for its stalls.
 
 ## The runs
 
