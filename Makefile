@@ -4,7 +4,7 @@ TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 export PATH := $(PATH):$(TARGET)/tools/bin
 OUTSIDE_CI := cargo build --workspace --all-targets && cargo nextest run --workspace --run-ignored only --test-threads 6 -E
 
-.PHONY: build demo test gate quick check check-libvirt check-more scoreboard scoreboard-update lint bench deny deb guest earlier-releases
+.PHONY: build demo test gate quick check check-libvirt check-more scoreboard scoreboard-update reference lint bench deny deb guest earlier-releases
 
 # Leaves blockpool and blockpool-lab in target/release.
 build:
@@ -68,6 +68,12 @@ scoreboard:
 scoreboard-update:
 	@scripts/install-tools build
 	scripts/storm-model scoreboard --update
+
+# Writes docs/commands.md and the other pages of the reference.
+reference:
+	@scripts/install-tools test
+	cargo build --workspace --all-targets
+	WRITE_REFERENCE=1 cargo nextest run --workspace -E 'test(/^reference::/)'
 
 # Cargo locks a target folder, so these have their own and can run beside a build.
 lint:

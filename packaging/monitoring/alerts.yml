@@ -1,4 +1,4 @@
-# Prometheus alert rules for hosts scraped as job "blockpool". docs/operations.md says what to do about each.
+# Prometheus alert rules for hosts scraped as job "blockpool". docs/alerts.md says what to do about each.
 groups:
   # These fire within 15 s, if hosts are scraped every 2 s. The daemon has waited already, so they have no `for`.
   - name: blockpool-prompt

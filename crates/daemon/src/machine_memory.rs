@@ -6,7 +6,7 @@ use procfs::process::Process;
 use procfs::{Current, Meminfo};
 use std::path::Path;
 
-/// What the daemon may take on top of `host.memory`, by docs/operations.md.
+/// What the daemon may take on top of `host.memory`, by docs/sizing.md.
 const ALLOWANCE_BYTES: u64 = 48 << 20;
 
 pub fn check(memory_bytes: u64) -> anyhow::Result<()> {

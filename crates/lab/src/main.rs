@@ -43,7 +43,7 @@ enum Command {
     /// Run a scenario on separate machines
     #[command(subcommand)]
     Fleet(fleet::Fleet),
-    /// Run the scenarios, with one build or two in turn, and write their figures into docs/results.md
+    /// Run the scenarios, with one build or two in turn, and write their figures into journal/results.md
     Results(results::Results),
     /// One load generator, as `run` starts it
     #[command(hide = true)]

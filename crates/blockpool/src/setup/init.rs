@@ -81,7 +81,7 @@ async fn set_up(
         match notices.replicas().await?.filter(|kept| (1..=MAX_REPLICAS).contains(kept)) {
             Some(kept) => config.replicas = kept,
             None => eprintln!(
-                "blockpool: this array doesn't say which N its site had, so N is 1; docs/operations.md, Sizing, says \
+                "blockpool: this array doesn't say which N its site had, so N is 1; docs/sizing.md says \
                  how to change it"
             ),
         }

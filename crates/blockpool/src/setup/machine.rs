@@ -22,7 +22,7 @@ const LOCK: &str = "/run/blockpool-setup.lock";
 const NBD_SOCKET: &str = "/run/blockpool/nbd.sock";
 const HOST_PORT: u16 = 7400;
 const METRICS_PORT: u16 = 7401;
-/// What docs/operations.md advises for a large fleet.
+/// What docs/sizing.md advises for a large fleet.
 const MOST_USUAL_MEMORY_BYTES: u64 = 8 * GIB;
 /// The first with learners.
 const OLDEST_ETCD: [u32; 2] = [3, 4];

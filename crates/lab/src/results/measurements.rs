@@ -1,4 +1,4 @@
-//! The runs behind `docs/results.md`.
+//! The runs behind `journal/results.md`.
 
 pub struct Measurement {
     pub name: &'static str,

@@ -1,5 +1,5 @@
 //! `blockpool-lab results`: runs the measurements with one build or with two in turn, keeps each run's report, and
-//! writes what they say into the marked stretches of `docs/results.md`.
+//! writes what they say into the marked stretches of `journal/results.md`.
 
 mod build;
 mod charts;
@@ -45,7 +45,7 @@ pub struct Results {
     #[arg(long, value_name = "DIR", num_args = 1.., conflicts_with = "only")]
     combine: Vec<PathBuf>,
     /// The folder of results.md, and of results/ with the reports and charts. A new folder gets only the scoreboard
-    #[arg(long, default_value = "docs")]
+    #[arg(long, default_value = "journal")]
     docs: PathBuf,
     /// Further options for every `blockpool-lab run`, such as those that scale it down
     #[arg(last = true, value_name = "RUN OPTIONS")]

@@ -56,5 +56,5 @@ fn print_table(bare: &Report, cached: &Report) {
         figure("desktops/read_mib"),
         figure("desktops/write_mib")
     );
-    println!("This is a scaled-down run. docs/results.md has the full ones.");
+    println!("This is a scaled-down run. docs/benchmarks.md has the full ones.");
 }

@@ -51,6 +51,7 @@ mod prewarming;
 mod proxmox;
 mod records;
 mod recovery;
+mod reference;
 mod releasing;
 mod reopening;
 mod repeating;

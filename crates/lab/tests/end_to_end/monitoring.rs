@@ -103,7 +103,7 @@ fn the_alerts_fire_when_they_should_and_each_is_explained() {
     let rules = shipped("packaging/monitoring/alerts.yml");
     let alerts: Vec<&str> = rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")).collect();
     assert!(!alerts.is_empty());
-    for file in ["packaging/monitoring/alerts.test.yml", "docs/operations.md"] {
+    for file in ["packaging/monitoring/alerts.test.yml", "docs/alerts.md"] {
         alerts.iter().for_each(|alert| assert!(shipped(file).contains(alert), "{file} leaves out {alert}"));
     }
 }

@@ -24,7 +24,7 @@ fn the_package_holds_all_that_an_operator_needs_and_runs_a_cluster() {
     let text = |path: &str| std::fs::read_to_string(root.join(path)).expect(path);
 
     assert!(text("usr/lib/systemd/system/blockpool.service").contains("ExecStart=/usr/bin/blockpool host\n"));
-    assert!(text("usr/share/doc/blockpool/operations.md").contains("systemctl"));
+    assert!(text("usr/share/doc/blockpool/hosts.md").contains("systemctl"));
     assert!(text("usr/share/perl5/PVE/Storage/Custom/BlockpoolPlugin.pm").contains("/usr/bin/blockpool proxmox call"));
     let hook = "etc/libvirt/hooks/qemu.d/blockpool";
     assert!(text(hook).contains("blockpool libvirt hook") && text("DEBIAN/conffiles").contains(hook));

@@ -19,8 +19,8 @@ const UNSTEADY: [(&str, Option<&str>, f64); 4] = [
 pub const INTRODUCTION: &str = "# The scoreboard
 
 `make scoreboard-update` writes this page, and `make scoreboard` fails if the code no longer gives these figures.
-They come from a model in virtual time, and less is always better. [lab.md](lab.md#the-storm-model) explains the rows and
-the columns, and says where the model is off. Figures from real processes are in [results.md](results.md).
+They come from a model in virtual time, and less is always better. [storm-model.md](storm-model.md) explains the rows and
+the columns, and says where the model is off. Figures from real processes are in [benchmarks.md](benchmarks.md).
 ";
 
 /// Rows by their names, in the order in which they are shown.

@@ -9,11 +9,11 @@ use clap::{CommandFactory, Parser};
 use pulldown_cmark::{Event, Tag};
 
 /// Pages under docs/ that tell an operator to do nothing. Any other, a new one too, is a part of the guide.
-const FOR_DEVELOPERS: [&str; 8] =
-    ["architecture", "design", "lab", "promises", "results", "results-fleet", "scenarios", "store-format"];
+const FOR_DEVELOPERS: &str = "architecture design design-commands lab lab-faults measuring policies promises \
+    promises-in-detail scenarios store-format storm-model";
 
-/// Says what commands promise, and names the tests behind that.
-const ONLY_DESCRIBES: &str = "docs/guarantees.md";
+/// They say what commands promise, or list them all.
+const ONLY_DESCRIBE: [&str; 3] = ["docs/guarantees.md", "docs/commands.md", "docs/commands-for-disks.md"];
 
 /// Their procedures need a VM manager, and have tests of their own.
 const TESTED_ELSEWHERE: [&str; 2] = ["docs/libvirt.md", "docs/proxmox.md"];
@@ -34,7 +34,7 @@ fn files(folder: &str, extension: &str) -> Vec<String> {
 
 fn pages() -> Vec<String> {
     let mut pages = files("docs", ".md");
-    pages.retain(|page| !FOR_DEVELOPERS.iter().any(|name| *page == format!("docs/{name}.md")));
+    pages.retain(|page| !FOR_DEVELOPERS.split(' ').any(|name| *page == format!("docs/{name}.md")));
     pages.into_iter().chain([super::README.to_owned()]).collect()
 }
 
@@ -45,8 +45,7 @@ fn describe(code: &Code) -> String {
 #[test]
 fn every_procedure_has_a_test() {
     let mut untested = String::new();
-    for page in pages().into_iter().filter(|page| page != ONLY_DESCRIBES && !TESTED_ELSEWHERE.contains(&page.as_str()))
-    {
+    for page in pages().into_iter().filter(|page| !ONLY_DESCRIBE.iter().chain(&TESTED_ELSEWHERE).any(|it| it == page)) {
         for code in page::read(&page) {
             let has_test =
                 TESTED.iter().any(|(tested, headings)| *tested == page && headings.contains(&&*code.heading));
@@ -135,7 +134,8 @@ fn every_link_leads_to_a_file_and_a_heading() {
     let anchor = |heading: &str| {
         heading.to_lowercase().replace(' ', "-").replace(|c: char| !c.is_alphanumeric() && c != '-', "")
     };
-    for page in pages().iter().map(|page| repository().join(page)) {
+    let tops = [super::README, "CHANGELOG.md", "CONTRIBUTING.md"].map(str::to_owned);
+    for page in files("docs", ".md").iter().chain(&tops).map(|page| repository().join(page)) {
         for event in pulldown_cmark::Parser::new(&std::fs::read_to_string(&page).unwrap()) {
             let Event::Start(Tag::Link { dest_url: link, .. }) = event else { continue };
             let (file, wanted) = link.split_once('#').unwrap_or((&link, ""));

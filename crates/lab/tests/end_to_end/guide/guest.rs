@@ -71,7 +71,7 @@ impl Guest {
     /// Attaches the disk, which must hold `content` now. Returns once the guest has written for a while.
     #[track_caller]
     pub fn start(site: &Site, host: &str, disk: &str, content: Vec<u8>) -> Guest {
-        let example = Procedure::read(super::OPERATIONS, &["QEMU"]).next("nbd=").text;
+        let example = Procedure::read(super::VMS, &["QEMU"]).next("nbd=").text;
         let options = example.lines().find(|line| line.starts_with("nbd=")).unwrap();
         let export = site.attach(host, disk);
         let script = format!(

@@ -67,7 +67,7 @@ pub fn a_vm_over_vhost_user_outlives_a_restart(guide: &Procedure) {
     }
     let site = Site::install();
     give_linux(&site);
-    site.run(Procedure::read(super::OPERATIONS, &["Running VMs"]).next("image import"));
+    site.run(Procedure::read(super::VMS, &["Running VMs"]).next("image import"));
     live_through_restarts(&site, &guide.next("qemu-system"));
 }
 
@@ -77,7 +77,7 @@ pub fn a_vm_on_an_overlay_outlives_a_restart(guide: &Procedure) {
     }
     let site = Site::install();
     give_linux(&site);
-    site.run(Procedure::read(super::OPERATIONS, &["Running VMs"]).next("image import"));
+    site.run(Procedure::read(super::VMS, &["Running VMs"]).next("image import"));
     site.run(guide.next("qemu-img create").with(EXAMPLE_PINNED_NAME, &pinned_name(&site)));
     live_through_restarts(&site, &guide.next("qemu-system").with(EXAMPLE_PINNED_NAME, &pinned_name(&site)));
     site.assert_holds("hv1", "desktop", &fs::read(guest_file("disk.raw")).unwrap());
@@ -232,7 +232,7 @@ fn on_lab(cluster: &Cluster, line: &str) -> String {
 
 #[tokio::test]
 async fn an_adoption_that_is_given_up_keeps_its_volume_even_if_it_had_finished() {
-    let page = fs::read_to_string(repository().join(super::OPERATIONS)).unwrap();
+    let page = fs::read_to_string(repository().join(super::DISKS)).unwrap();
     let (_, advice) = page.split_once("To give an adoption up, run `").expect("the guide should say how");
     let (cluster, content) = (Cluster::with(|spec| spec.backend = Backend::Files), random_bytes(1, 1 << 20));
     let etcd = cluster.connect_etcd().await;
@@ -248,7 +248,7 @@ async fn an_adoption_that_is_given_up_keeps_its_volume_even_if_it_had_finished()
 
 #[tokio::test]
 async fn blockpool_is_not_taken_out_beside_a_disk_that_is_half_released() {
-    let block = Procedure::read(super::OPERATIONS, &["Taking blockpool out"]).next("disk release");
+    let block = Procedure::read(super::HOSTS, &["Taking blockpool out"]).next("disk release");
     let check = block.script().lines().last().unwrap();
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
     cluster.ok("disk create vm --size 1MiB");

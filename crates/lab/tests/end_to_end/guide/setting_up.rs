@@ -4,7 +4,7 @@ use super::guest::{Guest, assert_nothing_lost, start_guests};
 use super::page::{Code, Procedure};
 use super::site::{ADMIN, ANY, HOSTS, Site, wait_for_file};
 use super::trouble::start_afresh;
-use super::{GETTING_STARTED, OPERATIONS, running_vms};
+use super::{GETTING_STARTED, running_vms};
 use crate::harness::Background;
 use crate::virtual_machines::qemu::guest_file;
 use blockpool_lab::abilities::Ability;
@@ -166,7 +166,7 @@ pub fn a_fourth_host_takes_the_place_of_one_that_leaves(guide: &Procedure) {
     site.sh(ADMIN, "grep fence_ipmilan /etc/blockpool/blockpool.toml; grep None /var/lib/blockpool/seat.json");
 
     let (_, content) = vm3.stop();
-    let taking_out = Procedure::read(OPERATIONS, &["Taking a host out"]);
+    let taking_out = Procedure::read(super::HOSTS, &["Taking a host out"]);
     site.run(taking_out.next("evacuate"));
     site.run(taking_out.next("forget"));
     wait_for_members(&site, ANY, [1, 2, 9]);

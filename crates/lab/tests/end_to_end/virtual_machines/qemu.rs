@@ -33,7 +33,7 @@ impl Layout {
         cluster.attach("vm", host, options).unwrap()
     }
 
-    /// The `-blockdev`s that docs/operations.md recommends.
+    /// The `-blockdev`s that docs/vms.md recommends.
     fn blockdevs(self, socket: &Path, export: &str, image: &str) -> Vec<String> {
         let server = format!("file.server.type=unix,file.server.path={}", socket.display());
         let nbd = format!("file.driver=nbd,{server},file.reconnect-delay=600");
