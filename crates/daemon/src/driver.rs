@@ -10,6 +10,7 @@ use super::heap::Heap;
 use super::mailbox::{Event, Mailbox};
 use super::metrics::Snapshot;
 use super::overrun::Overrun;
+use super::polling::SpareCores;
 use super::process;
 use super::shards::{Layout, Shards};
 use blockpool_array::Outcome;
@@ -98,9 +99,11 @@ impl Driver {
         let (id, memory_bytes) = (config.me, config.memory_bytes);
         let layout = Layout::for_this_machine(memory_bytes);
         let store_bytes = block_bytes(memory_bytes) - background.array.memory_of_threads() - layout.memory_bytes();
+        let cores = SpareCores::default();
+        tokio::spawn(cores.clone().watch());
         Ok(Driver {
             host: Host::new(blockpool_host::Config { memory_bytes: store_bytes, ..config }, now),
-            shards: Shards::new(id, layout, buffer_bytes(memory_bytes), poller, &mailbox)?,
+            shards: Shards::new(id, layout, buffer_bytes(memory_bytes), poller, cores, &mailbox)?,
             at_array: Map::default(),
             array_watch: ArrayWatch::new(background.array.has_separate_volumes()),
             background,
@@ -132,7 +135,8 @@ impl Driver {
             self.shards.balance(clock::now())?;
             self.settle();
             heap.keep_ahead(clock::now());
-            let may_sleep = self.keep_time()?;
+            let has_chores = self.do_chore();
+            let may_sleep = self.keep_time()? && !has_chores;
             self.shards.wait(&mut found, may_sleep)?;
             for (token, _) in found.iter() {
                 match token {
@@ -162,6 +166,15 @@ impl Driver {
         while self.shards.flush() {
             self.exchange_with_host();
         }
+    }
+
+    /// Does a few microseconds of what no guest waits for, while the turn's replies travel. Says whether more is left.
+    fn do_chore(&mut self) -> bool {
+        if let Some(hits) = self.shards.poll_hits() {
+            self.tell_host(hits);
+            self.settle();
+        }
+        self.host.publish_ahead() || self.shards.has_untold_hits()
     }
 
     /// Gives the host its timeout if that is due, and otherwise sets the alarm. Says whether the loop may sleep.
@@ -355,6 +368,10 @@ impl Driver {
     fn catch_up_with_hits(&mut self) {
         self.shards.report_hits();
         self.exchange_with_host();
+        while let Some(hits) = self.shards.poll_hits() {
+            self.tell_host(hits);
+        }
+        self.exchange_with_host();
     }
 
     fn tell_host(&mut self, input: Input) {
@@ -401,6 +418,7 @@ impl Driver {
             status,
             usage,
             clients: self.shards.client_stats(),
+            polling: self.shards.polling_stats(),
             links: self.shards.link_stats(),
             background: self.background.stats(),
         }

@@ -43,6 +43,7 @@ mod migrations;
 mod name;
 mod opened;
 mod overrun;
+mod polling;
 mod process;
 mod progress;
 mod recovery;

@@ -7,7 +7,6 @@ use rustix::io::Errno;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 const EVENTS_PER_WAIT: usize = 256;
 
@@ -53,19 +52,6 @@ impl Poller {
 
     pub fn remove(&self, fd: impl AsFd) -> io::Result<()> {
         Ok(epoll::delete(&self.0, fd)?)
-    }
-
-    /// Sleeps only if nothing has become ready within `patience`. Says how long it has polled.
-    pub fn poll_then_wait(&self, found: &mut Readiness, patience: Duration) -> io::Result<Duration> {
-        let (began, mut polled) = (Instant::now(), Duration::ZERO);
-        while polled < patience {
-            self.wait(found, false)?;
-            if !found.is_empty() {
-                return Ok(polled);
-            }
-            polled = began.elapsed();
-        }
-        self.wait(found, true).map(|()| polled)
     }
 
     /// With `sleep`, waits until something is ready or a signal comes.

@@ -9,6 +9,7 @@ pub use server::serve;
 
 use super::former_owners::Unfenced;
 use super::process::Usage;
+use crate::polling::PollingStats;
 use blockpool_block::{DiskId, VolumeName};
 use blockpool_cluster::links::{HostStatus, LinkStats};
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ pub struct Snapshot {
     pub status: HostStatus,
     pub usage: Usage,
     pub clients: ClientStats,
+    pub polling: PollingStats,
     pub links: LinkStats,
     pub background: BackgroundStats,
 }

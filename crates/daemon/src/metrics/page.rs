@@ -69,6 +69,10 @@ impl Snapshot {
         page.counter("request_errors", "Requests that were refused or failed", self.clients.requests.errors)?;
         page.counter("direct_reads", "Reads that were answered without the driver", self.clients.requests.hits)?;
         page.gauge("hit_threads", "Threads that answer guests' cache hits", self.clients.hit_threads as f64)?;
+        let polls = [("work", self.polling.fruitful), ("sleep", self.polling.fruitless)];
+        page.counters("polls", "Times that a thread looked for a guest's work before sleeping", "end", polls)?;
+        page.counter("polling_microseconds", "Time spent on that", self.polling.time.as_micros() as u64)?;
+        page.gauge("polling_threads_allowed", "How many may do so at once", self.polling.allowed_threads as f64)?;
         page.gauge("clients", "NBD connections", self.status.clients.values().sum::<usize>() as f64)?;
         let buffers = [("read", self.clients.read_buffer_bytes), ("write", self.clients.write_buffer_bytes)];
         page.gauges("buffer_bytes", "Held by requests in flight", "op", buffers)?;

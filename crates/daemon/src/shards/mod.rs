@@ -17,6 +17,7 @@ mod shard;
 mod sockets;
 #[cfg(test)]
 mod tests;
+mod untold_hits;
 mod worker;
 
 use crate::array_watch::Probe;
@@ -25,6 +26,7 @@ use crate::clock;
 use crate::mailbox::Mailbox;
 use crate::metrics::ClientStats;
 use crate::opened::Opened;
+use crate::polling::{Awaited, Polling, PollingStats, SpareCores};
 use crate::wire::Accepted;
 use balance::{Load, Move};
 use blockpool_block::{Attachments, DiskId, HostId, Incarnation, Map, Time, Token};
@@ -41,6 +43,7 @@ use std::io;
 use std::num::NonZero;
 use std::ops::Range;
 use std::time::Duration;
+use untold_hits::UntoldHits;
 use worker::Limits;
 
 /// With more, the driver's own work is the limit.
@@ -57,19 +60,17 @@ const HIT_WORKERS_PER_CORE: usize = 4;
 const MOST_HIT_WORKERS: usize = 64;
 /// If a worker is this far behind, the pool's messages are dropped, as they are by a full link. Credit bounds the log's.
 const MOST_UNTAKEN_JOBS: usize = 8192;
-/// About what two wake-ups take. A worker's next request or the driver's answer usually comes sooner.
-const POLLING: Duration = Duration::from_micros(50);
 const BALANCE_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The budgets bound what clients' inputs hold.
-const CLIENTS_LIMITS: Limits = Limits { deliveries: 256, spares: 256, polling: POLLING, is_spared_jobs: false };
-/// These never poll, since they would take the cores that their guests need. The driver sends its few replies itself,
-/// which costs it no more than to wake them, and saves each write a wake-up.
-const HITS_LIMITS: Limits = Limits { deliveries: 256, spares: 64, polling: Duration::ZERO, is_spared_jobs: true };
+const CLIENTS_LIMITS: Limits = Limits { deliveries: 256, spares: 256, may_poll: true, is_spared_jobs: false };
+/// These don't poll, which would take a core for each guest (journal/polling.md). The driver sends its few replies
+/// itself, which costs it no more than to wake them, and saves each write a wake-up.
+const HITS_LIMITS: Limits = Limits { deliveries: 256, spares: 64, may_poll: false, is_spared_jobs: true };
 /// A read may complete a message of 1 MiB, and bring 256 KiB more.
-const LINKS_LIMITS: Limits = Limits { deliveries: 4, spares: 320, polling: Duration::ZERO, is_spared_jobs: false };
+const LINKS_LIMITS: Limits = Limits { deliveries: 4, spares: 320, may_poll: false, is_spared_jobs: false };
 /// The same with messages of 512 KiB.
-const BULK_LIMITS: Limits = Limits { deliveries: 6, spares: 192, polling: Duration::ZERO, is_spared_jobs: false };
+const BULK_LIMITS: Limits = Limits { deliveries: 6, spares: 192, may_poll: false, is_spared_jobs: false };
 
 /// Which shards there are, by number: the clients', then the links', then the bulk lane's, then the hit shards.
 #[derive(Clone, Copy)]
@@ -127,6 +128,8 @@ pub struct Shards {
     dropped_messages: u64,
     /// When the loads were last measured, and the driver's CPU time by then, with what it has polled since.
     balanced: (Time, Duration),
+    polling: Polling,
+    untold_hits: UntoldHits,
     readers: Readers,
     readers_reviewed: Time,
     /// The connections that are in hit shards. One that has been closed stays until it counts as idle.
@@ -140,6 +143,7 @@ impl Shards {
         layout: Layout,
         buffer_bytes: usize,
         poller: Poller,
+        cores: SpareCores,
         driver: &Mailbox,
     ) -> io::Result<Shards> {
         let mut shards = Shards {
@@ -147,7 +151,9 @@ impl Shards {
             driver: driver.clone(),
             layout,
             shards: Vec::new(),
-            desk: Desk { poller, buffers: Buffers::default(), inputs: Default::default() },
+            polling: Polling::for_driver(cores.clone()),
+            untold_hits: UntoldHits::default(),
+            desk: Desk { poller, cores, buffers: Buffers::default(), inputs: Default::default() },
             clients_so_far: 0,
             with_incoming: BTreeSet::new(),
             routes: Map::default(),
@@ -183,11 +189,14 @@ impl Shards {
 
     /// Waits on the driver's poller. Polling doesn't count as load.
     pub fn wait(&mut self, found: &mut Readiness, may_sleep: bool) -> io::Result<()> {
-        if may_sleep && self.shards[self.layout.clients()].iter().any(Shard::is_lent) {
-            self.desk.poller.poll_then_wait(found, POLLING).map(|polled| self.balanced.1 += polled)
-        } else {
-            self.desk.poller.wait(found, may_sleep)
-        }
+        let polled = self.polling.wait(&self.desk.poller, found, may_sleep)?;
+        self.balanced.1 += polled;
+        self.readers.note_polling(polled);
+        Ok(())
+    }
+
+    pub fn polling_stats(&self) -> PollingStats {
+        self.desk.cores.stats()
     }
 
     /// For a shard that the driver's poller has reported. Pass what it finds to [`handle_ready`](Shards::handle_ready).
@@ -196,11 +205,36 @@ impl Shards {
     }
 
     pub fn handle_ready(&mut self, shard: usize, token: u64, ready: Interest) {
+        if token < FIRST_LINK_TOKEN {
+            self.polling.expect(Awaited::Request);
+        }
         self.shards[shard].handle_ready(token, ready, &mut self.desk);
     }
 
+    /// Hits that nothing has to follow are left for [`poll_hits`](Shards::poll_hits).
     pub fn poll_input(&mut self) -> Option<Input> {
-        self.desk.inputs.pop_front().inspect(|input| self.readers.note(input))
+        loop {
+            if let Some(hits) = self.untold_hits.take_before(self.desk.inputs.front()?) {
+                return Some(Input::Hits(hits));
+            }
+            match self.desk.inputs.pop_front().inspect(|input| self.readers.note(input))? {
+                Input::Hits(hits) => self.untold_hits.add(hits),
+                input @ Input::Request { .. } => {
+                    self.polling.expect(Awaited::Answer);
+                    return Some(input);
+                }
+                input => return Some(input),
+            }
+        }
+    }
+
+    /// A few at a time.
+    pub fn poll_hits(&mut self) -> Option<Input> {
+        self.untold_hits.take_some().map(Input::Hits)
+    }
+
+    pub fn has_untold_hits(&self) -> bool {
+        !self.untold_hits.is_empty()
     }
 
     /// Says whether that gave the host more to do. Links go first: their answers take longest.
@@ -319,6 +353,7 @@ impl Shards {
     }
 
     pub fn reply(&mut self, id: RequestId, reply: Reply) {
+        self.polling.expect(Awaited::Request);
         self.give(self.shard_of(id.connection), Job::Reply(id, reply));
     }
 

@@ -18,6 +18,8 @@ const IDLE_REQUESTS: f32 = 0.5;
 const KEPT_FOR_REVIEWS: u8 = 20;
 /// Below this share of a core, a request seldom finds the driver busy.
 const BUSY_DRIVER: f64 = 0.2;
+/// A driver that polls needs no waking, so a request may queue there for as long as a wake-up takes.
+const BUSY_POLLING_DRIVER: f64 = 0.5;
 
 #[derive(Default)]
 struct Counts {
@@ -35,15 +37,23 @@ pub enum Change {
 
 /// The connections that have lately had requests.
 #[derive(Default)]
-pub struct Readers(Map<ConnectionId, Counts>);
+pub struct Readers {
+    counts: Map<ConnectionId, Counts>,
+    /// How long the driver has polled since the last review.
+    polled: Duration,
+}
 
 impl Readers {
+    pub fn note_polling(&mut self, polled: Duration) {
+        self.polled += polled;
+    }
+
     pub fn note(&mut self, input: &Input) {
         match input {
-            Input::Request { id, .. } => self.0.entry(id.connection).or_default().others += 1.0,
+            Input::Request { id, .. } => self.counts.entry(id.connection).or_default().others += 1.0,
             Input::Hits(hits) => {
                 for run in hits.reads.chunk_by(|one, next| one.0 == next.0) {
-                    self.0.entry(run[0].0).or_default().hits += run.len() as f32;
+                    self.counts.entry(run[0].0).or_default().hits += run.len() as f32;
                 }
             }
             _ => {}
@@ -52,10 +62,11 @@ impl Readers {
 
     /// `driver` is its load, as a share of one core.
     pub fn review(&mut self, driver: f64) -> Vec<Change> {
+        let is_polling = std::mem::take(&mut self.polled) > REVIEW_INTERVAL / 10;
         // A guest that has the driver to itself gains nothing from a thread.
-        let is_contended = driver > BUSY_DRIVER && self.0.len() > 1;
+        let is_contended = driver > if is_polling { BUSY_POLLING_DRIVER } else { BUSY_DRIVER } && self.counts.len() > 1;
         let mut changes = Vec::new();
-        self.0.retain(|id, Counts { hits, others, kept_for_reviews }| {
+        self.counts.retain(|id, Counts { hits, others, kept_for_reviews }| {
             let is_idle = *hits + *others < IDLE_REQUESTS;
             let had_thread = *kept_for_reviews > 0;
             let is_worth_one =
@@ -94,6 +105,8 @@ mod tests {
         assert_eq!(readers.review(0.9), []);
         ask(&mut readers, OTHER, 1000, 2000);
         assert_eq!(readers.review(0.1), []);
+        readers.note_polling(REVIEW_INTERVAL / 2);
+        assert_eq!(readers.review(0.4), []);
         assert_eq!(readers.review(0.9), [Change::GiveThread(GUEST)]);
         for review in 1..=KEPT_FOR_REVIEWS {
             ask(&mut readers, GUEST, 100, 1000);
@@ -108,6 +121,6 @@ mod tests {
         ask(&mut readers, OTHER, 0, 1);
         let changes = Vec::from_iter((0..40).flat_map(|_| readers.review(0.9)));
         assert_eq!(changes, [Change::GiveThread(GUEST), Change::TakeBack(GUEST)]);
-        assert!(readers.0.is_empty());
+        assert!(readers.counts.is_empty());
     }
 }

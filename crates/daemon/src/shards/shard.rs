@@ -3,6 +3,7 @@
 use super::sockets::{Job, SharedSockets, Sockets};
 use super::worker::{Limits, Worker};
 use crate::clients::Moving;
+use crate::polling::SpareCores;
 use blockpool_cluster::socket::{Buffers, Interest, Poller, Readiness};
 use blockpool_disk::ConnectionId;
 use blockpool_host::Input;
@@ -15,6 +16,7 @@ use std::time::Duration;
 pub struct Desk {
     /// The driver's. It reports a shard's token while that shard has something for the driver.
     pub poller: Poller,
+    pub cores: SpareCores,
     pub buffers: Buffers,
     /// For the host.
     pub inputs: VecDeque<Input>,
@@ -48,7 +50,14 @@ impl Shard {
     pub fn lend(&mut self, name: &str, limits: Limits, desk: &mut Desk) -> io::Result<()> {
         assert!(!self.is_lent());
         self.flush(desk);
-        self.server = Server::Worker(Worker::start(name, self.shared.clone(), limits, &desk.poller, self.token)?);
+        self.server = Server::Worker(Worker::start(
+            name,
+            self.shared.clone(),
+            limits,
+            desk.cores.clone(),
+            &desk.poller,
+            self.token,
+        )?);
         desk.poller.change(&self.shared.poller, self.token, Interest::NONE)
     }
 

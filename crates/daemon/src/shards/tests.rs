@@ -27,9 +27,15 @@ struct Bench {
 impl Bench {
     fn new(me: Incarnation) -> Bench {
         let mailbox = Mailbox::new().unwrap();
-        let shards =
-            Shards::new(me, Layout { lendable: 3, most_hit_shards: 2 }, BUFFER_BYTES, Poller::new().unwrap(), &mailbox)
-                .unwrap();
+        let shards = Shards::new(
+            me,
+            Layout { lendable: 3, most_hit_shards: 2 },
+            BUFFER_BYTES,
+            Poller::new().unwrap(),
+            SpareCores::default(),
+            &mailbox,
+        )
+        .unwrap();
         Bench { shards, mailbox, random: Random::new(me.host.0.into()), movers: Vec::new() }
     }
 

@@ -2,13 +2,13 @@
 
 use super::sockets::{Job, SharedSockets, Sockets};
 use crate::mailbox::Mailbox;
+use crate::polling::{Awaited, Polling, SpareCores};
 use blockpool_cluster::socket::{Buffers, Poller, Readiness};
 use blockpool_host::Input;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread::JoinHandle;
-use std::time::Duration;
 
 const JOBS_TOKEN: u64 = u64::MAX;
 
@@ -19,8 +19,8 @@ pub struct Limits {
     pub deliveries: usize,
     /// The most blocks that one read brings. It reads only while it has spares for as many.
     pub spares: usize,
-    /// How long it looks for work before it sleeps.
-    pub polling: Duration,
+    /// It looks for more work before it sleeps, if a core is spare.
+    pub may_poll: bool,
     /// While it has nothing to do, the driver runs its jobs and doesn't wake it.
     pub is_spared_jobs: bool,
 }
@@ -33,17 +33,19 @@ struct Channel {
 }
 
 impl Channel {
-    /// Sends what the sockets have queued, and passes their inputs on.
-    fn deliver(&self, sockets: &mut Sockets) {
+    /// Sends what the sockets have queued, and passes their inputs on. Says whether a guest's request was among them.
+    fn deliver(&self, sockets: &mut Sockets) -> bool {
         sockets.flush();
         // A driver that is behind hears of fewer hits, so they never hold up its other work for long.
         if sockets.clients.has_many_hits() && self.deliveries.len() == 0 {
             sockets.clients.report_hits();
         }
         let inputs = Vec::from_iter(sockets.inputs());
+        let has_request = inputs.iter().any(|input| matches!(input, Input::Request { .. }));
         if !inputs.is_empty() {
             self.deliveries.post(inputs);
         }
+        has_request
     }
 
     fn take_jobs(&self) -> impl Iterator<Item = Job> + use<> {
@@ -67,6 +69,7 @@ impl Worker {
         name: &str,
         shard: Arc<SharedSockets>,
         limits: Limits,
+        cores: SpareCores,
         driver: &Poller,
         token: u64,
     ) -> io::Result<Worker> {
@@ -79,7 +82,8 @@ impl Worker {
         shard.poller.add(&channel.jobs, JOBS_TOKEN)?;
         driver.add(&channel.deliveries, token)?;
         let its_channel = channel.clone();
-        let run = move || serve(&shard, &its_channel, limits).expect("a worker's loop failed");
+        let run =
+            move || serve(&shard, &its_channel, limits, Polling::for_worker(cores)).expect("a worker's loop failed");
         let thread = std::thread::Builder::new().name(name.into()).spawn(run)?;
         Ok(Worker { channel, thread, unposted: Vec::new(), is_spared_jobs: limits.is_spared_jobs })
     }
@@ -152,18 +156,21 @@ impl Worker {
     }
 }
 
-fn serve(shard: &SharedSockets, channel: &Channel, limits: Limits) -> io::Result<()> {
+fn serve(shard: &SharedSockets, channel: &Channel, limits: Limits, mut polling: Polling) -> io::Result<()> {
     let (mut found, mut buffers) = (Readiness::default(), Buffers::default());
     while !channel.is_ending.load(SeqCst) {
-        shard.poller.poll_then_wait(&mut found, limits.polling)?;
+        polling.wait(&shard.poller, &mut found, true)?;
         for (token, ready) in found.iter().take_while(|_| wait_for_room(channel, limits)) {
-            shard.work(|sockets| {
+            let has_asked = shard.work(|sockets| {
                 match token {
                     JOBS_TOKEN => channel.take_jobs().for_each(|job| sockets.run(job, &mut buffers)),
                     _ => sockets.handle_ready(token, ready, &mut buffers),
                 }
-                channel.deliver(sockets);
+                channel.deliver(sockets)
             });
+            if limits.may_poll {
+                polling.expect(if has_asked { Awaited::Answer } else { Awaited::Request });
+            }
         }
     }
     Ok(())

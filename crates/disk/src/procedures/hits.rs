@@ -15,10 +15,10 @@ use blockpool_hits::{HitReader, Publication, Subscription};
 use blockpool_store::{Content, Extent, View};
 
 /// Where the clock may stop, a lease proves nothing, so each read must ask the peers (R9).
-pub(crate) fn subscribe(disk: &Disk, id: ConnectionId, reader: HitReader) {
-    if let Some(connection) = disk.state().connections.get_mut(&id).filter(|_| !disk.config.clock_may_stop) {
-        connection.subscription = Some(reader.into());
-    }
+pub(crate) fn subscribe(disk: &Disk, id: ConnectionId, reader: HitReader) -> bool {
+    let mut state = disk.state();
+    let connection = state.connections.get_mut(&id).filter(|_| !disk.config.clock_may_stop);
+    connection.map(|connection| connection.subscription = Some(reader.into())).is_some()
 }
 
 /// The connection may be served now. Its read has `found` these blocks in memory, and has `needed` the others.

@@ -119,6 +119,20 @@ fn a_reset_ends_the_hits_of_a_reader() {
 }
 
 #[test]
+fn first_reads_of_an_images_blocks_are_hits_once_a_neighbour_has_been_read() {
+    let (cluster, image) = site(8 * MIB);
+    let mut guest = cluster.start_guest(0, "vm");
+    guest.write(0, &[7; BLOCK]);
+    // A read that had to wait publishes nothing, so this only fills the cache.
+    assert_same("the image", &guest.read(2 * MIB, MIB / 8), &image[2 * MIB..][..MIB / 8]);
+    let mut offsets = (2 * MIB..2 * MIB + MIB / 8).step_by(BLOCK);
+    while direct_reads(&cluster) == 0.0 {
+        let offset = offsets.next().expect("each block's first read went to the driver");
+        assert_same("a block", &guest.read(offset, BLOCK), &image[offset..][..BLOCK]);
+    }
+}
+
+#[test]
 fn every_read_of_a_disks_own_blocks_is_counted_once() {
     for is_bare_metal in [false, true] {
         let cluster = Cluster::with(|spec| spec.is_bare_metal = is_bare_metal);

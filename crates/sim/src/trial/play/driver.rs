@@ -137,6 +137,7 @@ impl World {
             .chain(is_due.then_some(Input::Timeout))
             .for_each(|input| process.host.handle(clock, input));
         let outputs: Vec<Output> = std::iter::from_fn(|| process.host.poll_output()).collect();
+        process.host.publish_ahead();
         if let (None, Err((disk, rule))) = (&self.broken_invariant, process.host.check_invariants()) {
             self.broken_invariant = Some(format!("at {now:?}, {disk:?} on {id:?} breaks this: {rule}"));
         }
