@@ -76,6 +76,7 @@ The driver replays each hit for eviction and prefetch, which takes it about as l
 So a write waited for up to 31 hits of its own guest, and for the batches of all others. On the driver's own sockets, each 32nd reply even waited for the replay before it was sent.
 
 Now hits queue by connection, and the driver replays eight between its turns. Only a connection's own miss still waits for them, since prefetch follows its reads in order.
+Within a turn, replies and acknowledgements are also sent before the driver takes what the array and the bulk lane have brought. I have not measured that by itself.
 
 ## Wrong guesses
 

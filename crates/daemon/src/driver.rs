@@ -138,16 +138,26 @@ impl Driver {
             let has_chores = self.do_chore();
             let may_sleep = self.keep_time()? && !has_chores;
             self.shards.wait(&mut found, may_sleep)?;
-            for (token, _) in found.iter() {
-                match token {
-                    MAILBOX_TOKEN => self.mailbox.take_all().into_iter().for_each(|event| self.handle_event(event)),
-                    ALARM_TOKEN => self.alarm.acknowledge(),
-                    shard => self.serve(shard as usize, &mut in_shard)?,
-                }
-                self.exchange_with_host();
-                self.shards.feed_workers();
+            // These bring work by the megabyte, so replies and acknowledgements are sent before it begins.
+            let slow = [MAILBOX_TOKEN, self.shards.bulk_token()];
+            let tokens = || found.iter().map(|(token, _)| token);
+            tokens().filter(|token| !slow.contains(token)).try_for_each(|token| self.attend(token, &mut in_shard))?;
+            for token in tokens().filter(|token| slow.contains(token)) {
+                self.settle();
+                self.attend(token, &mut in_shard)?;
             }
         }
+        Ok(())
+    }
+
+    fn attend(&mut self, token: u64, in_shard: &mut Readiness) -> io::Result<()> {
+        match token {
+            MAILBOX_TOKEN => self.mailbox.take_all().into_iter().for_each(|event| self.handle_event(event)),
+            ALARM_TOKEN => self.alarm.acknowledge(),
+            shard => self.serve(shard as usize, in_shard)?,
+        }
+        self.exchange_with_host();
+        self.shards.feed_workers();
         Ok(())
     }
 

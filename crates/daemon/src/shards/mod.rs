@@ -195,6 +195,10 @@ impl Shards {
         Ok(())
     }
 
+    pub fn bulk_token(&self) -> u64 {
+        self.layout.bulk() as u64
+    }
+
     pub fn polling_stats(&self) -> PollingStats {
         self.desk.cores.stats()
     }
