@@ -1,13 +1,6 @@
 // An explicit-state model of reads that skip the driver: rule S17 of RULES.md, on top of the lease that store.cc checks.
 // Usage: hits [writes=N] [takeovers=N] [leases=N] [planted bug]. README.md says what is modelled and what is not.
-#include <algorithm>
-#include <array>
-#include <cstdio>
-#include <cstdlib>
-#include <deque>
-#include <map>
-#include <string>
-#include <vector>
+#include "search.h"
 
 int writes = 2, takeovers = 2, leases = 1;  // leases: how many may run out
 constexpr int BLOCKS = 2, ALL = (1 << BLOCKS) - 1, MOST_WRITES = 5, MOST_PUBLICATIONS = 2, ABSENT = -1;
@@ -63,14 +56,10 @@ struct State {
   }
 };
 
-struct Next {
-  const char* step;
-  State state;
-  const char* bad = nullptr;
-};
+using Steps = std::vector<Next<State>>;
 
 template <class Change>
-void add(std::vector<Next>& out, const State& from, const char* step, Change change) {
+void add(Steps& out, const State& from, const char* step, Change change) {
   out.push_back({step, from});
   State& s = out.back().state;
   change(s);
@@ -80,7 +69,7 @@ void add(std::vector<Next>& out, const State& from, const char* step, Change cha
 }
 #define STEP(text, ...) add(out, from, text, [&](State& s) { __VA_ARGS__; })
 
-void commitSteps(const State& from, std::vector<Next>& out) {
+void commitSteps(const State& from, Steps& out) {
   enum Action { TAKE_OUT_0, TAKE_OUT_1, RAISE, ANSWER };
   std::array order = {TAKE_OUT_0, TAKE_OUT_1, RAISE, ANSWER};
   if (bug == answer_before_withdrawal) order = {ANSWER, TAKE_OUT_0, TAKE_OUT_1, RAISE};
@@ -96,7 +85,7 @@ void commitSteps(const State& from, std::vector<Next>& out) {
   });
 }
 
-void ownerSteps(const State& from, std::vector<Next>& out) {
+void ownerSteps(const State& from, Steps& out) {
   if (from.begun < writes) {
     for (int mask = 1; mask <= ALL; mask++)
       STEP("a write commits", s.write(mask), s.own = s.history[s.begun], s.mask = mask, s.commit = FIRST);
@@ -120,7 +109,7 @@ void ownerSteps(const State& from, std::vector<Next>& out) {
   else STEP("what was loaded is published", s.published[s.current].entries = s.loading);
 }
 
-void threadSteps(const State& from, std::vector<Next>& out) {
+void threadSteps(const State& from, Steps& out) {
   if (from.read == WAITING) {
     if (bug == clock_before_request) STEP("the thread reads the clock", s.clock = s.time);
     STEP("a read comes", s.read = ARRIVED, s.floor = s.answered, s.cameAfterClose = s.isClosed);
@@ -142,8 +131,8 @@ void threadSteps(const State& from, std::vector<Next>& out) {
   }
 }
 
-std::vector<Next> successors(const State& from) {
-  std::vector<Next> out;
+Steps successors(const State& from) {
+  Steps out;
   threadSteps(from, out);
   if (from.time <= from.lease && from.time < leases) STEP("a lease runs out", s.time++);
   // The driver may stand still for ever, so another host needs only the end of its lease (S5).
@@ -168,18 +157,5 @@ int main(int argc, char** argv) {
                  sscanf(arg.c_str(), "leases=%d", &leases) != 1 || writes > MOST_WRITES)
       return fprintf(stderr, "bad argument: %s\n", arg.c_str()), 2;
   }
-  std::map<State, std::pair<const State*, const char*>> seen = {{State{}, {}}};
-  for (std::deque queue = {&seen.begin()->first}; !queue.empty(); queue.pop_front())
-    for (Next& next : successors(*queue.front())) {
-      if (next.bad) {
-        printf("%s %zu\n", next.bad, seen.size());
-        std::deque path = {next.step};
-        for (const State* at = queue.front(); seen[*at].first; at = seen[*at].first) path.push_front(seen[*at].second);
-        if (trace) std::ranges::for_each(path, puts);
-        return 0;
-      }
-      if (next.state.read == OVER) continue;
-      if (auto [it, isNew] = seen.insert({next.state, {queue.front(), next.step}}); isNew) queue.push_back(&it->first);
-    }
-  printf("safe %zu\n", seen.size());
+  search<State>(successors, [](const State& s) { return s.read == OVER; }, trace);
 }

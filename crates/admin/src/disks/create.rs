@@ -161,7 +161,7 @@ impl Operator {
         let (origin, home) = (description.origin.clone(), description.home.clone().map(|home| home.volume));
         let prepare = async {
             image_names::give_to_disk(&self.array, &claimed.name, self.name_reuse).await?;
-            Ok(self.etcd.raise_witness(id, Witness { head, drained: None }).await?)
+            Ok(self.etcd.raise_witness(id, Witness::new(head, None)).await?)
         };
         self.claims().or_undo(claimed, prepare).await?;
         self.claims().finish(claimed, Manifest::Disk(DiskRecord::new(id, name, size_bytes, origin, home))).await

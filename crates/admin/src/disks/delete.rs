@@ -151,7 +151,7 @@ impl Operator {
         let mut hosts = Vec::new();
         if before.tenure == Tenure::Deleted {
             // An interrupted run may have told nobody, not even etcd, and its last head names no holders.
-            self.etcd.raise_witness(disk.id, Witness { head: last.clone(), drained: None }).await?;
+            self.etcd.raise_witness(disk.id, Witness::new(last.clone(), None)).await?;
             hosts = self.etcd.hosts().await?;
         }
         for holder in before.holders() {
@@ -204,7 +204,7 @@ impl Operator {
                 fate = Fate::Kept;
             }
             // Only etcd will tell a host that has missed all this why the folder is gone.
-            self.etcd.raise_witness(disk.id, Witness { head, drained: None }).await?;
+            self.etcd.raise_witness(disk.id, Witness::new(head, None)).await?;
         }
         let Some(claimed) = self.etcd.claim_disk(found, fate).await? else { return Ok(None) };
         self.claims().clear(&claimed).await.map(|()| Some(fate))

@@ -66,7 +66,7 @@ impl Operator {
                 _ => return Ok(false),
             }
         }
-        self.etcd.raise_witness(disk, Witness { head, drained: None }).await?;
+        self.etcd.raise_witness(disk, Witness::new(head, None)).await?;
         Ok(true)
     }
 

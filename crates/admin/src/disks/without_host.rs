@@ -35,7 +35,7 @@ impl Operator {
         };
         let Some(head) = self.heads_of(disk.id).await?.current().cloned() else { return Ok(None) };
         // S7.
-        if self.etcd.raise_witness(disk.id, Witness { head: head.clone(), drained: None }).await?.head != head {
+        if self.etcd.raise_witness(disk.id, Witness::new(head.clone(), None)).await?.head != head {
             return Ok(None);
         }
         if head.marks.after(marks) != head.marks && seen != head.attachments_since {

@@ -89,8 +89,7 @@ impl Rebuild {
 
     /// Heads that have been read on the array.
     pub async fn add_heads(&self, heads: &[(DiskId, Head)]) -> Result<(), EtcdError> {
-        let put_one =
-            |(disk, head): &(DiskId, Head)| put_witness(*disk, &Witness { head: head.clone(), drained: None });
+        let put_one = |(disk, head): &(DiskId, Head)| put_witness(*disk, &Witness::new(head.clone(), None));
         self.write_all(&Vec::from_iter(heads.iter().map(put_one))).await
     }
 

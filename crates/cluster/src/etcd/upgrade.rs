@@ -99,7 +99,7 @@ impl OldEtcd {
         let mut puts = Vec::new();
         for (disk, head) in disks {
             puts.push(put(&keys::name(&disk.name), encode(&Named::Disk(disk.clone()))));
-            puts.push(put(&keys::witness(disk.id), encode(&(disk.id, Witness { head: head.clone(), drained: None }))));
+            puts.push(put(&keys::witness(disk.id), encode(&(disk.id, Witness::new(head.clone(), None)))));
             puts.extend(disk.origin.iter().map(|it| put(&keys::clone(it.id, disk.identity()), Vec::new())));
         }
         for changes in [&[delete_all(keys::CLONES)][..]].into_iter().chain(puts.chunks(GETS_PER_TXN)) {

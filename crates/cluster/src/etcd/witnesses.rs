@@ -13,7 +13,9 @@ impl Etcd {
             EtcdOp::Read { disk } => self.witness(disk).await,
             EtcdOp::ReadFurthest { disk } => self.furthest_witness(disk).await,
             EtcdOp::TryWrite { disk } => self.try_write(disk).await.map(|()| None),
-            EtcdOp::Raise { disk, entry } => self.raise_witness(disk, *entry).await.map(Some),
+            EtcdOp::Raise { disk, .. } | EtcdOp::ChangeReaders { disk, .. } => {
+                self.change_witness(disk, |stored| op.apply(stored)).await
+            }
         };
         match entry {
             Ok(entry) => EtcdReply::Entry(entry.map(Box::new)),
@@ -43,17 +45,23 @@ impl Etcd {
 
     /// Only for a head that has landed on the array. Gives the entry as it is afterwards.
     pub async fn raise_witness(&self, disk: DiskId, witness: Witness) -> Result<Witness, EtcdError> {
+        Ok(self.change_witness(disk, |stored| witness.over(stored)).await?.unwrap_or(witness))
+    }
+
+    async fn change_witness(
+        &self,
+        disk: DiskId,
+        change: impl Fn(Option<&Witness>) -> Option<Witness>,
+    ) -> Result<Option<Witness>, EtcdError> {
         let key = keys::witness(disk);
         let mut outcome = self.read(vec![get(&key)]).await?;
         loop {
-            let stored = outcome.first(0);
-            if let Some((_, stored)) = stored.map(decode_entry).transpose()?.filter(|(_, it)| !witness.replaces(it)) {
-                return Ok(stored);
-            }
-            let when = vec![unchanged(&key, stored.map_or(0, KeyValue::mod_revision))];
-            outcome = self.txn(when, vec![put_witness(disk, &witness)], vec![get(&key)]).await?;
+            let stored = outcome.first(0).map(decode_entry).transpose()?.map(|(_, witness)| witness);
+            let Some(changed) = change(stored.as_ref()) else { return Ok(stored) };
+            let when = vec![unchanged(&key, outcome.first(0).map_or(0, KeyValue::mod_revision))];
+            outcome = self.txn(when, vec![put_witness(disk, &changed)], vec![get(&key)]).await?;
             if outcome.held {
-                return Ok(witness);
+                return Ok(Some(changed));
             }
         }
     }

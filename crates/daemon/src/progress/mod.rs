@@ -43,7 +43,7 @@ pub async fn pass_on(etcd: &Etcd, kept: &[(DiskId, Position)]) -> Result<(), Etc
     let witnesses = etcd.witnesses().await?;
     for (disk, position) in kept {
         if let Some(Witness { head, .. }) = witnesses.get(disk).filter(|it| it.head.epoch == position.epoch()) {
-            etcd.raise_witness(*disk, Witness { head: head.clone(), drained: Some(*position) }).await?;
+            etcd.raise_witness(*disk, Witness::new(head.clone(), Some(*position))).await?;
         }
     }
     Ok(())

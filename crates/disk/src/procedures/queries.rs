@@ -116,7 +116,17 @@ async fn while_closed(disk: &Disk, head: &Head, query: &Query) -> Option<Finding
         return Some(finding);
     }
     // Only a later owner deletes files or writes the home volume, so this also vouches for failures.
+    if is_worth_watching(disk, query) || watch::is_unbroken(disk, head.epoch) {
+        watch::confirm(disk, head.epoch).await;
+        return Some(finding);
+    }
     (Box::pin(look(disk)).await.ok()? == *head).then_some(finding)
+}
+
+/// A client's read is seldom its last. A writer's is followed by a takeover.
+fn is_worth_watching(disk: &Disk, query: &Query) -> bool {
+    let state = disk.state();
+    matches!(query, Query::Read(_) | Query::Survey(_)) && !state.connections.is_empty() && !state.has_writer()
 }
 
 fn failure(view: &View, read: &BlockRange) -> Finding {

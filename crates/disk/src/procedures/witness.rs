@@ -1,15 +1,17 @@
 //! Finds a disk's head on the array, and checks it against etcd (S7).
 
 use super::array::Array;
-use super::ask::ask;
+use super::ask::{ask, ask_patiently};
 use super::detour;
 use crate::interface::command::Trouble;
-use crate::interface::etcd::{EtcdOp, EtcdReply, Witness};
+use crate::interface::etcd::{EtcdOp, EtcdReply, Reader, ReaderChange, Witness};
 use crate::interface::head::{Head, Tenure};
 use crate::interface::message::{Query, Question};
 use crate::state::disk::Disk;
+use crate::state::watch::NOTICE;
 use blockpool_block::{FolderOp, FolderReply};
 use blockpool_store::{Epoch, Position};
+use futures::future::join_all;
 
 /// A head that the disk had, on the array and in etcd, at some moment during the call. Callers share their looks.
 pub(crate) async fn look(disk: &Disk) -> Result<Head, Trouble> {
@@ -151,10 +153,50 @@ async fn ask_for_entry(disk: &Disk, op: EtcdOp) -> Result<Option<Witness>, Troub
 }
 
 /// Returns the entry as it is afterwards.
+pub(crate) async fn change_readers(
+    disk: &Disk,
+    epoch: Epoch,
+    change: ReaderChange,
+) -> Result<Option<Witness>, Trouble> {
+    ask_for_entry(disk, EtcdOp::ChangeReaders { disk: disk.id(), epoch, change }).await
+}
+
+/// The same.
 pub(crate) async fn raise(disk: &Disk, head: &Head, drained: Option<Position>) -> Result<Witness, Trouble> {
-    let entry = Box::new(Witness { head: head.clone(), drained });
-    match disk.io.etcd(EtcdOp::Raise { disk: disk.id(), entry }).await {
-        EtcdReply::Entry(Some(entry)) if entry.head.epoch.number >= head.epoch.number => Ok(*entry),
-        _ => Err(Trouble::NoEtcd),
+    loop {
+        let entry = Box::new(Witness::new(head.clone(), drained));
+        match ask_for_entry(disk, EtcdOp::Raise { disk: disk.id(), entry }).await? {
+            Some(stored) if stored.head.epoch.number >= head.epoch.number => return Ok(stored),
+            Some(stored) if stored.readers.has_notice => Box::pin(dismiss_readers(disk, &stored)).await?,
+            _ => return Err(Trouble::NoEtcd),
+        }
     }
+}
+
+/// S18. A reader ends its watch as a holder seals its log. Any run of a host may still live, so silence shows nothing.
+async fn dismiss_readers(disk: &Disk, noticed: &Witness) -> Result<(), Trouble> {
+    let epoch = noticed.head.epoch;
+    let dismiss = async |&Reader(host, _): &Reader| {
+        let question = Question::Page { index: 0, by_fingerprint: false };
+        if host == disk.io.me {
+            disk.seal(epoch);
+        } else if ask_patiently(disk, host, epoch, question).await.is_none() {
+            return false;
+        }
+        true
+    };
+    let have_answered = async {
+        if join_all(noticed.readers.named.iter().map(dismiss)).await.contains(&false) || noticed.readers.has_others {
+            std::future::pending().await
+        }
+    };
+    if disk.io.within(NOTICE, have_answered).await.is_none() {
+        // A deleted disk's folder may be gone.
+        match read_head(disk).await {
+            Ok(on_array) if on_array.epoch.number <= epoch.number => return Err(Trouble::Contended),
+            Ok(_) | Err(Trouble::NoFolder) => {}
+            Err(trouble) => return Err(trouble),
+        }
+    }
+    change_readers(disk, epoch, ReaderChange::Dismiss).await.map(drop)
 }

@@ -8,6 +8,7 @@ mod rig;
 
 mod attachments;
 mod cached_reads;
+mod closed_readers;
 mod damage;
 mod failing_array;
 mod fences;

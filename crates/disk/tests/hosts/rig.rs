@@ -261,22 +261,15 @@ impl Rig {
     }
 
     fn call_etcd(&mut self, host: usize, op: EtcdOp) -> EtcdReply {
-        if self.faults.is_etcd_full && matches!(op, EtcdOp::Raise { .. } | EtcdOp::TryWrite { .. }) {
+        if self.faults.is_etcd_full && !matches!(op, EtcdOp::Read { .. } | EtcdOp::ReadFurthest { .. }) {
             return EtcdReply::Unknown;
         }
         let Faults { etcd_calls_left, cut_off, without_etcd, .. } = &mut self.faults;
         if *etcd_calls_left == Some(0) || cut_off.contains(&host) || without_etcd.contains(&host) {
             return EtcdReply::Unknown;
         }
-        let (EtcdOp::Read { disk }
-        | EtcdOp::ReadFurthest { disk }
-        | EtcdOp::TryWrite { disk }
-        | EtcdOp::Raise { disk, .. }) = op;
-        if let EtcdOp::Raise { entry, .. } = op
-            && self.etcd.get(&disk).is_none_or(|stored| entry.replaces(stored))
-        {
-            self.etcd.insert(disk, *entry);
-        }
+        let disk = op.disk();
+        self.etcd.extend(op.apply(self.etcd.get(&disk)).map(|entry| (disk, entry)));
         *etcd_calls_left = etcd_calls_left.map(|calls| calls - 1);
         match etcd_calls_left {
             Some(0) => EtcdReply::Unknown,

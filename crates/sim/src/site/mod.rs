@@ -449,15 +449,8 @@ impl<A> Site<A> {
 
     fn ask_etcd(&mut self, from: Incarnation, op: EtcdOp) -> EtcdReply {
         self.servers[machine_of(from)].traffic.etcd_ops += 1;
-        let (EtcdOp::Read { disk }
-        | EtcdOp::ReadFurthest { disk }
-        | EtcdOp::TryWrite { disk }
-        | EtcdOp::Raise { disk, .. }) = op;
-        if let EtcdOp::Raise { entry, .. } = op
-            && self.etcd.get(&disk).is_none_or(|stored| entry.replaces(stored))
-        {
-            self.etcd.insert(disk, *entry);
-        }
+        let disk = op.disk();
+        self.etcd.extend(op.apply(self.etcd.get(&disk)).map(|entry| (disk, entry)));
         EtcdReply::Entry(self.etcd.get(&disk).cloned().map(Box::new))
     }
 

@@ -181,15 +181,8 @@ impl World {
     }
 
     fn apply_to_etcd(&mut self, op: EtcdOp) -> EtcdReply {
-        let disk = match op {
-            EtcdOp::Read { disk } | EtcdOp::ReadFurthest { disk } | EtcdOp::TryWrite { disk } => disk,
-            EtcdOp::Raise { disk, entry } => {
-                if self.etcd.get(&disk).is_none_or(|stored| entry.replaces(stored)) {
-                    self.etcd.insert(disk, *entry);
-                }
-                disk
-            }
-        };
+        let disk = op.disk();
+        self.etcd.extend(op.apply(self.etcd.get(&disk)).map(|entry| (disk, entry)));
         EtcdReply::Entry(self.etcd.get(&disk).cloned().map(Box::new))
     }
 
