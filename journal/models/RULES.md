@@ -34,7 +34,8 @@ The sealed log includes uncommitted writes. A host without that epoch's log refu
 3. Rename H to the new head, whose base is that log's mark.
 4. Serve once the new name is known to have landed, and etcd has it (S7). All inherited writes are now committed.
 
-If H is gone and the new name isn't there, read the head and start again. Answer an uncommitted write only if your own takeover carried it. Otherwise close its connection.
+If H is gone and the new name isn't there, read the head and start again. Answer an uncommitted write only if your own takeover carried it. Otherwise, if the attachments are still the same and all those writes' connections are open,
+number each block's last version again before any other write. That is a client's repeat (A3). Failing that, close their connections.
 
 **S7. Witness.** Raise the disk's entry in etcd to H before step 1, and to the new head before answering anyone. That fails if etcd has another head with the same or a higher number.
 Then read the head again. If it still fails, the array has gone back, and the disk waits for the operator. A missing or older entry is replaced.

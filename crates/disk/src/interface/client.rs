@@ -18,7 +18,7 @@ pub enum HangUp {
     Leaving,
     #[error("a newer connection has the same token")]
     Replaced,
-    #[error("another host took the disk over, and may or may not have its unanswered writes")]
+    #[error("its attachment or connection has changed, and its unanswered writes may or may not have landed")]
     WritesInDoubt,
     #[error("its attachment has ended in the middle of a write")]
     Revoked,

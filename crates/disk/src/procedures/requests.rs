@@ -110,6 +110,7 @@ pub(crate) fn disconnect(disk: &Disk, id: ConnectionId) {
             disk.touch(disk.id());
         }
         state.used_at = disk.io.now();
+        state.review_doubts();
     });
 }
 

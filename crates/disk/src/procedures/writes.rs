@@ -23,15 +23,16 @@ const LOOK_AHEAD: usize = 64;
 const WAIT_FOR_SEQUEL: Duration = Duration::from_millis(2);
 
 pub(crate) fn number(disk: &Disk, state: &mut State) {
-    if state.serving().is_none() {
-        return;
-    }
+    let Some(has_peers) = state.serving().map(|owner| owner.head.peers().len() >= disk.config.replicas) else { return };
     // Writes that can never be logged would only add to what a reopen gives up (D2).
     if state.troubles.is_damaged() {
         disk.agenda.borrow_mut().throttled.insert(disk.id());
         return;
     }
+    let repeats = if has_peers { state.take_repeats(disk) } else { Vec::new() };
     let State { owner: Some(owner), connections, .. } = state else { return };
+    // They were admitted once.
+    repeats.into_iter().for_each(|pending| owner.stream.number(disk, pending));
     let was_throttled = owner.throttled.take().is_some();
 
     // The oldest write goes first, unless it waits for the old content of a block.

@@ -67,6 +67,11 @@ impl Piece {
         copy
     }
 
+    /// Its writes are as young as their arrival in the next log.
+    pub fn made_anew(self) -> Piece {
+        Piece { since: None, ..self }
+    }
+
     pub fn push(&mut self, range: BlockRange, block: Pinned) {
         self.charge.add(&block);
         self.entries.push((range, block));

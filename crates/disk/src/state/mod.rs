@@ -4,6 +4,7 @@ pub(crate) mod adopted;
 pub(crate) mod boot;
 pub(crate) mod connection;
 pub(crate) mod disk;
+mod doubts;
 mod invariants;
 pub(crate) mod lease;
 pub(crate) mod link;

@@ -203,8 +203,8 @@ impl Owner {
         !self.stream.is_idle() || self.marks.as_ref().is_some_and(|marks| !marks.all_count())
     }
 
-    /// Ends its tasks. Also returns the parts of writes that had not committed.
-    pub fn seal(self, shared: &Shared) -> (Sealed, Vec<(ConnectionId, Option<u64>)>) {
+    /// Ends its tasks. Also returns a copy of the clients' writes that had not committed.
+    pub fn seal(self, shared: &Shared) -> (Sealed, Vec<Pending>) {
         let mark = self.marks.as_ref().map_or(self.head.base, |marks| marks.newest().position());
         let oldest_write = self.log.oldest().map(|cut| cut.since);
         let has_new_write = self.stream.has_new_write();
@@ -212,12 +212,14 @@ impl Owner {
         // They may go on with the last cut, which must stay within its bound (D5).
         let more_writes = uncommitted.iter().map(|pending| pending.piece.entries().len()).sum();
         let cut_writes = shared.memory.cut_writes.saturating_sub(more_writes);
-        let (mut pieces, mut parts) = (self.log.into_pieces(shared.memory.piece_writes, cut_writes), Vec::new());
-        for pending in uncommitted {
-            pieces.push(pending.piece);
-            parts.extend(pending.parts);
+        let (mut pieces, mut unanswered) = (self.log.into_pieces(shared.memory.piece_writes, cut_writes), Vec::new());
+        for Pending { piece, parts } in uncommitted {
+            if !parts.is_empty() {
+                unanswered.push(Pending { piece: piece.copy(&shared.memory), parts });
+            }
+            pieces.push(piece);
         }
-        (Sealed { has_new_write, ..Sealed::new(shared.io.now(), 0, mark, pieces, oldest_write) }, parts)
+        (Sealed { has_new_write, ..Sealed::new(shared.io.now(), 0, mark, pieces, oldest_write) }, unanswered)
     }
 }
 

@@ -169,6 +169,51 @@ fn a_write_that_may_have_landed_is_not_refused_but_its_connection_is_closed() {
 }
 
 #[test]
+fn a_guest_whose_host_was_cut_off_amid_its_writes_keeps_its_connection() {
+    // The peer has none of the writes, or all.
+    for micros in [0, 50] {
+        let (mut rig, disk, _, guest) = running_guest();
+        if micros == 0 {
+            rig.cut_off([0]);
+        }
+        let writes = [fill_first_block(2), write_of(1, 600), fill_first_block(3)].map(|it| rig.submit(guest, it));
+        rig.run_for(Duration::from_micros(micros));
+        rig.cut_off([0]);
+        rig.set_members([1, 2]);
+        rig.run(15);
+        assert!(rig.is_closed(disk));
+        rig.cut_off([]);
+        rig.list_living_hosts();
+        rig.run(2);
+        assert_eq!(rig.guests.closed, []);
+        assert!(writes.iter().all(|write| matches!(rig.take_reply(*write), Some(Reply::Written))));
+        rig.assert_written(guest, 1, 600);
+        rig.kill(0);
+        assert_eq!(first_byte(&mut rig, 1, disk), 3);
+    }
+}
+
+#[test]
+fn a_write_in_doubt_is_not_repeated_once_its_client_has_gone() {
+    let (mut rig, disk, token, guest) = running_guest();
+    rig.cut_off([0]);
+    rig.submit(guest, fill_first_block(2));
+    rig.set_members([1, 2]);
+    rig.run(15);
+    // Its host learns of the takeover, and finds no peer.
+    rig.set_members([0]);
+    rig.cut_off([1, 2]);
+    rig.run(15);
+    assert!(rig.head(disk).is_alone && rig.guests.closed.is_empty());
+    let before = first_byte(&mut rig, 0, disk);
+    let guest = rig.connect(0, disk, Some(token));
+    rig.cut_off([]);
+    rig.list_living_hosts();
+    rig.write(guest, 1, 1);
+    assert!(before != 2 && first_byte(&mut rig, 0, disk) == before);
+}
+
+#[test]
 fn a_revoked_connection_whose_host_lacks_etcd_gets_no_forwarded_read() {
     let (mut rig, disk, ..) = running_guest();
     let (destination, incoming) = rig.attach_incoming(1, disk);

@@ -5,6 +5,7 @@ use crate::faults::io_error;
 use crate::guests::read_of;
 use crate::rig::Rig;
 use blockpool_disk::Command;
+use std::time::Duration;
 
 #[test]
 fn a_mended_array_is_no_longer_blamed() {
@@ -81,4 +82,21 @@ fn no_trouble_outlives_a_reader_that_came_with_an_old_head() {
     rig.disconnect(reader);
     rig.run(20);
     assert_eq!(trouble(&rig), None);
+}
+
+/// The guest never pauses, so its peer's copy is never empty when a mark comes.
+#[test]
+fn a_peer_that_takes_over_tells_the_age_of_only_the_unlogged_writes() {
+    let mut rig = Rig::of(3);
+    let disk = rig.create();
+    let (guest, peer) = (rig.attach(0, disk), rig.peer(disk));
+    for addr in 0..4500 {
+        rig.write(guest, addr % 100, 1);
+        rig.run_millis(10);
+    }
+    let (cut_at, unlogged) = (rig.now, rig.status(0, disk).logs[0].oldest_unlogged);
+    rig.kill(0);
+    let told = rig.run_until(|rig| Some(rig.status(peer, disk).unlogged()?.oldest_unlogged));
+    let age = unlogged + rig.now.since(cut_at);
+    assert!(told >= age - Duration::from_millis(1) && told < age + Duration::from_millis(300), "{told:?} for {age:?}");
 }
