@@ -15,7 +15,7 @@ use crate::runtime::signal::race;
 use crate::state::disk::{Aim, Disk, State};
 use crate::state::owner::Alteration;
 use blockpool_block::{AttachmentChange, Folder, FolderOp, HostId, Refusal, Token};
-use blockpool_store::{Change, Description, Epoch, Position, Snapshot, View};
+use blockpool_store::{Change, Description, Epoch, Position, Records, Snapshot, View};
 use futures::channel::oneshot;
 use std::time::Duration;
 
@@ -84,9 +84,10 @@ async fn look_up(disk: &Disk) -> Result<Outcome> {
 }
 
 async fn keep_guessing(disk: &Disk) -> Result<Outcome> {
+    let mut backoff = Backoff::default();
     loop {
         // An owner answers a look-up sooner.
-        disk.io.sleep(REPEAT_AFTER).await;
+        disk.io.sleep(REPEAT_AFTER.max(backoff.next(&disk.io))).await;
         if let Some(guessed) = guess(disk).await {
             return Ok(guessed);
         }
@@ -95,11 +96,26 @@ async fn keep_guessing(disk: &Disk) -> Result<Outcome> {
 
 /// The host learns nothing from that head, since etcd may not have had it (S7).
 async fn guess(disk: &Disk) -> Option<Outcome> {
-    let head = read_head(disk).await.ok().filter(|head| head.tenure == Tenure::Closed)?;
-    let view = View::open(&Array::of(disk), &disk.pages, disk.id(), head.base).await.ok()?;
+    let head = read_head(disk).await.ok().filter(|head| head.tenure != Tenure::Deleted)?;
+    let view = match head.tenure {
+        Tenure::Closed => View::open(&Array::of(disk), &disk.pages, disk.id(), head.base).await.ok()?,
+        _ => Box::pin(recorded_view(disk, &head)).await?,
+    };
     let known = disk.state().head().filter(|known| !known.supersedes(head.epoch))?.clone();
     let (content_since, last_writer) = (head.content_since, head.writer());
     Some(Outcome::Guessed { known, content_since, last_writer, description: view.description().clone() })
+}
+
+/// For an owner that is silent, or waits for etcd. None while a later checkpoint, which may count, has another size.
+async fn recorded_view(disk: &Disk, head: &Head) -> Option<View> {
+    let array = Array::of(disk);
+    let end = blockpool_store::find_end(&array, &disk.pages, disk.id(), head.epoch, head.base, None).await.ok()?;
+    let recorded = match blockpool_store::find_records(&array, &end.view, head.epoch).await.ok()? {
+        Records::Newest(position) => position,
+        Records::NoneYet | Records::NoSign | Records::Lost => head.base,
+    };
+    let view = View::open(&array, &disk.pages, disk.id(), recorded).await.ok()?;
+    (end.lost.is_none() && view.description().size_bytes == end.view.description().size_bytes).then_some(view)
 }
 
 async fn describe(disk: &Disk) -> Result<(Head, Description)> {

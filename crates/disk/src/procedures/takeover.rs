@@ -282,11 +282,14 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
 /// A log that a reopen has made needs neither, since another reopen would make it again.
 fn choose_peers(disk: &Disk, head: &Head, log: &Inheritance) -> Result<Vec<Incarnation>, Trouble> {
     let (bytes, holders) = (log.pieces.iter().map(Piece::bytes).sum(), head.holders().collect::<Vec<_>>());
-    let peers = disk.peers.borrow_mut().choose(disk.io.now(), bytes, &holders);
+    let peers = match disk.preparing_since.get().is_some() && !log.pieces.is_empty() {
+        true => disk.peers.borrow_mut().choose_with_spare(disk.io.now(), bytes, &holders),
+        false => disk.peers.borrow_mut().choose(disk.io.now(), bytes, &holders),
+    };
     if planted!(TakeOverAlone) {
         return Ok(peers);
     }
-    match log.pieces.is_empty() || log.source.is_none() || peers.len() == disk.config.replicas {
+    match log.pieces.is_empty() || log.source.is_none() || peers.len() >= disk.config.replicas {
         _ if disk.is_leaving() => Err(Trouble::Leaving),
         true => Ok(peers),
         false => Err(ask_for_rescue(disk, head.epoch, log.source)),

@@ -7,9 +7,12 @@ use crate::interface::message::{Content, Writes};
 use crate::policy::memory::{Charge, Memory, Usage};
 use blockpool_block::{Block, BlockAddr, BlockRange, Fill, Invariant, Pinned, Survey, Time, require};
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 /// A survey looks at no more entries, so that it holds the host up no longer than a read of 4 MiB.
 const SURVEYED_ENTRIES: usize = 1024;
+/// A peer takes its writes to be up to this much older than they are, or a 32nd.
+const AGE_PRECISION: Duration = Duration::from_millis(100);
 
 /// Writes that travel in one message, in order.
 pub(crate) struct Piece {
@@ -102,8 +105,10 @@ pub(crate) struct Cut {
     charge: Charge,
     /// The sequence number of its last piece.
     pub through: u64,
-    /// When its first write came.
+    /// When its first write above the mark came.
     pub since: Time,
+    /// The same for some of its later pieces, in order. On a peer a cut lasts for as long as its guest keeps writing.
+    arrivals: VecDeque<(u64, Time)>,
     pub is_closed: bool,
 }
 
@@ -201,25 +206,34 @@ impl Log {
         if piece.entries.is_empty() {
             return;
         }
+        let came = piece.since.unwrap_or(now);
         if self.cuts.back().is_none_or(|last| last.is_closed) {
             let charge = piece.charge.usage().charge();
             self.cuts.push_back(Cut {
                 entries: BTreeMap::new(),
                 charge,
                 through: 0,
-                since: piece.since.unwrap_or(now),
+                since: came,
+                arrivals: VecDeque::new(),
                 is_closed: false,
             });
         }
         let cut = self.cuts.back_mut().expect("there is an open cut");
         cut.through = sequence;
+        let noted = cut.arrivals.back().map_or(cut.since, |(_, at)| *at);
+        if came.since(noted) >= AGE_PRECISION.max(came.since(cut.since) / 32) {
+            cut.arrivals.push_back((sequence, came));
+        }
         piece.entries.into_iter().for_each(|(range, block)| cut.insert(range, sequence, block));
     }
 
     /// A higher mark holds these pieces (S3). On a peer that may be a part of a cut.
     pub fn forget(&mut self, through: u64) {
         while self.cuts.pop_front_if(|cut| cut.through <= through).is_some() {}
-        if let Some(Cut { entries, charge, .. }) = self.cuts.front_mut() {
+        if let Some(Cut { entries, charge, since, arrivals, .. }) = self.cuts.front_mut() {
+            while let Some((_, came)) = arrivals.pop_front_if(|(sequence, _)| *sequence <= through + 1) {
+                *since = came;
+            }
             entries.extract_if(.., |_, entry| entry.sequence <= through).for_each(|(_, old)| charge.remove(&old.block));
         }
     }

@@ -164,6 +164,8 @@ pub(crate) struct Sealed {
     /// If the head is still the same then, this holder takes over.
     pub take_over_at: Time,
     pub rescue: Rescue,
+    /// It is a stopping owner's, whose N + 1 peers have been told.
+    pub is_handed_over: bool,
 }
 
 pub(crate) enum Rescue {
@@ -193,14 +195,10 @@ impl Sealed {
             sealed_at: now,
             take_over_at: now,
             rescue,
+            is_handed_over: false,
         };
         sealed.wait_for_taker(now);
         sealed
-    }
-
-    /// Its owner is stopping, and leaves the disk to the peers.
-    pub fn wait_for_no_taker(&mut self, now: Time) {
-        self.take_over_at = now + TURN * self.rank.saturating_sub(1).into();
     }
 
     pub fn wait_for_taker(&mut self, now: Time) {

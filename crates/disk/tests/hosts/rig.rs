@@ -47,6 +47,7 @@ pub struct Rig {
     /// What each host has noted on its own disk, in order.
     pub kept_records: Vec<(usize, DiskId, Position)>,
     stores: Vec<Store>,
+    configs: Vec<Config>,
     run: u32,
     op_time: Duration,
     array_busy_until: Time,
@@ -84,21 +85,21 @@ impl Rig {
 
     pub fn with_clocks(hosts: &[usize], replicas: usize, run: u32, clock_may_stop: bool) -> Rig {
         let stores: Vec<Store> = hosts.iter().copied().map(Store::new).collect();
-        let start = |(host, store): (usize, &Store)| {
-            let config = Config {
-                me: Incarnation { run, ..incarnation(host) },
-                replicas,
-                log_interval: Duration::from_secs(5),
-                clock_may_stop,
-                seed: u64::from(run - 1) << 32 | host as u64,
-                time_of_day: Duration::ZERO,
-                store: Settings { codec: Codec::Raw, ..Settings::default() },
-            };
-            Some(Disks::new(config, store.clone(), Time::default()))
-        };
+        let configs = Vec::from_iter((0..hosts.len()).map(|host| Config {
+            me: Incarnation { run, ..incarnation(host) },
+            replicas,
+            log_interval: Duration::from_secs(5),
+            clock_may_stop,
+            seed: u64::from(run - 1) << 32 | host as u64,
+            time_of_day: Duration::ZERO,
+            store: Settings { codec: Codec::Raw, ..Settings::default() },
+        }));
+        let start =
+            |(config, store): (&Config, &Store)| Some(Disks::new(config.clone(), store.clone(), Time::default()));
         let mut rig = Rig {
             now: Time::default(),
-            hosts: stores.iter().enumerate().map(start).collect(),
+            hosts: configs.iter().zip(&stores).map(start).collect(),
+            configs,
             keeps_blocks: false,
             kept_records: Vec::new(),
             stores,
@@ -146,8 +147,8 @@ impl Rig {
     }
 
     pub fn set_members(&mut self, hosts: impl IntoIterator<Item = usize>) {
-        let member = |host| Member {
-            id: Incarnation { run: self.run, ..incarnation(host) },
+        let member = |host: usize| Member {
+            id: self.configs[host].me,
             domain: String::new(),
             memory_bytes: 0,
             leaving: false,
@@ -171,6 +172,16 @@ impl Rig {
         self.faults.unfenceable.push(host);
         self.members.retain(|member| member.id.host != incarnation(host).host);
         self.tell_members();
+    }
+
+    /// Its daemon is killed if it still runs, and the next one starts at once.
+    pub fn restart(&mut self, host: usize) {
+        let config = &mut self.configs[host];
+        (config.me.run, config.seed) = (config.me.run + 100, !config.seed);
+        self.stores[host] = Store::new(self.stores[host].capacity_bytes());
+        self.hosts[host] = Some(Disks::new(config.clone(), self.stores[host].clone(), self.now));
+        self.inputs.retain(|_, (receiver, _)| *receiver != host);
+        self.list_living_hosts();
     }
 
     /// As SIGTERM.
@@ -217,10 +228,10 @@ impl Rig {
             }
             Output::Send { to, message } => {
                 let bytes = postcard::experimental::serialized_size(&message).unwrap();
-                let (from, receiver) = (Incarnation { run: self.run, ..incarnation(host) }, to.host.0 as usize);
+                let (from, receiver) = (self.configs[host].me, to.host.0 as usize);
                 self.sent_bytes += bytes;
                 self.errands += usize::from(matches!(message, Message::Ask { question: Question::Errand(_), .. }));
-                if to.run == self.run
+                if self.configs.get(receiver).is_some_and(|config| config.me == to)
                     && let Some(at) = self.faults.arrival(host, receiver, bytes, self.now)
                 {
                     self.give(receiver, at + NETWORK_DELAY, move |disks| disks.handle_message(from, message));

@@ -1,7 +1,8 @@
 //! Hosts are stopped in good order, while etcd stops too or a former owner can't be fenced (S9, D7).
 
-use crate::guests::Client;
+use crate::guests::{Client, read_of};
 use crate::rig::Rig;
+use crate::show;
 use blockpool_block::{AttachmentChange, DiskId, Folder};
 use blockpool_disk::{Command, Trouble};
 use std::ops::Range;
@@ -389,4 +390,36 @@ fn a_host_whose_guests_wait_for_its_restart_leaves_a_long_backlog_to_its_peers()
 fn a_host_logs_its_backlog_itself_if_no_peer_could_keep_two_copies() {
     let (rig, disk, _) = stop_with_backlog(2);
     assert!(rig.outlives_power_cut(disk, 16_384));
+}
+
+/// Every host's guest has a backlog that the array needs 30 s for. Host 0 ends, and its guest's next connection is
+/// served as soon as it has. Returns how long that guest can't read, and its longest wait before.
+fn stalls_of_restart(is_orderly: bool) -> (Duration, Duration) {
+    let mut rig = Rig::new(6, 1 << 30, 200);
+    let disks = Vec::from_iter((0..6).map(|_| rig.create()));
+    let guests = Vec::from_iter((0..6).map(|host| rig.attach_as(host, disks[host], AttachmentChange::Attach)));
+    guests.iter().for_each(|(guest, _)| _ = rig.write(*guest, 0, 16_384));
+    let (mut before, mut served_at) = (Duration::ZERO, rig.now);
+    if is_orderly {
+        rig.leave(0);
+        while rig.guests.closed.is_empty() {
+            let read = rig.submit(guests[0].0, read_of(16_383, 1));
+            rig.run_until(|rig| (rig.take_reply(read).is_some() || !rig.guests.closed.is_empty()).then_some(()));
+            (before, served_at) = (before.max(rig.now.since(served_at)), rig.now);
+            rig.run_millis(5);
+        }
+        rig.run_until(|rig| rig.hosts[0].is_none().then_some(()));
+    }
+    rig.restart(0);
+    let guest = rig.connect(0, disks[0], Some(guests[0].1));
+    rig.write(guest, 16_384, 1);
+    let stall = rig.now.since(served_at);
+    rig.assert_written(guest, 16_000, 385);
+    (show("the restart", stall), show("before it", before))
+}
+
+#[test]
+fn an_orderly_restart_stalls_guests_less_than_a_crash() {
+    let ((orderly, before), (crash, _)) = (stalls_of_restart(true), stalls_of_restart(false));
+    assert!(orderly + before < crash);
 }

@@ -88,11 +88,12 @@ fn no_trouble_outlives_a_reader_that_came_with_an_old_head() {
 #[test]
 fn a_peer_that_takes_over_tells_the_age_of_only_the_unlogged_writes() {
     let mut rig = Rig::of(3);
+    rig.array_latency = Duration::from_millis(50);
     let disk = rig.create();
     let (guest, peer) = (rig.attach(0, disk), rig.peer(disk));
-    for addr in 0..4500 {
-        rig.write(guest, addr % 100, 1);
-        rig.run_millis(10);
+    for addr in 0..1075 {
+        rig.write(guest, addr, 1);
+        rig.run_millis(40);
     }
     let (cut_at, unlogged) = (rig.now, rig.status(0, disk).logs[0].oldest_unlogged);
     rig.kill(0);
