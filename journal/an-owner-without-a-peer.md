@@ -40,9 +40,4 @@ An old read now takes a witness that goes back during the notice, is put right b
 
 ## Readers of closed disks
 
-A backup of a closed disk needs both the array and etcd for each read, so it waits while either is down. Two cures were weighed, and neither was built.
-
-| Option | Against |
-|---|---|
-| The reader's host takes a lone head | Each backup would then raise the epoch, so a copy of the folder from before it would count as old. Every host's readers of a shared disk would go through one owner, and a start would wait 3 s if that is dead |
-| Watch the closed head, and believe either witness | A taker of a closed disk gives no notice. One witness that goes back between two questions would allow old reads. A notice would add 3 s to every start |
+They use the same watch, under [a rule of their own](readers-of-closed-disks.md).

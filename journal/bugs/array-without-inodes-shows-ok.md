@@ -6,4 +6,4 @@ That breaks P52, and power-cuts.md, by which `status` warns long before the arra
 
 **Cause.** `Room` has only bytes. `upgrade` alone looks at `f_favail`.
 
-**Open.** No fix was built. Reporting no room when no inode is left would also stop the logging into files that exist, so `Room` needs a count of its own.
+**Fix.** Hosts report the free inodes beside the free bytes, and `status` judges both by the same shares. The metrics still have only bytes. The script of this name failed before.

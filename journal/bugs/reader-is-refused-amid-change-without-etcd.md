@@ -5,5 +5,5 @@ A reader of that disk is then refused after 30 s, although its host has served t
 
 **Cause.** The array's head is open, and its owner serves nothing until etcd has had that head (S6). So neither a closed base nor an owner gives the size.
 
-**Open.** The script of this name shows it. new-reader-gets-errors-after-reset waits until its disk is closed, so that it doesn't meet this by chance.
-The base of an open head is no answer, since an owner that does serve may have grown the disk. The owner would have to say that it has not begun, which was not built.
+**Fix.** An open head's base is no answer, since its owner may have grown the disk. But a growth is on the array before anybody hears of it. So the size is that of the epoch's newest record,
+if the folder's end has the same. That needs no word from the owner, and so also serves when that is dead. The script of this name failed before.

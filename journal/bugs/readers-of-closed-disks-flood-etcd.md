@@ -4,4 +4,4 @@
 
 **Cause,** at f518cb3a. `while_closed` in crates/disk/src/procedures/queries.rs ends each query with a `look`. That confirms the head on the array and reads etcd. Only queries that overlap share a look.
 
-**Open.** The script of this name shows it. Asking etcd less often has [the same danger](backup-hangs-while-etcd-is-down.md) as not asking it. That page also says what was tried.
+**Fix.** [Rule S18](../readers-of-closed-disks.md). The script of this name failed before.

@@ -130,6 +130,16 @@ pub enum FolderReply {
 pub struct Room {
     pub free_bytes: u64,
     pub total_bytes: u64,
+    /// None if the array sets no limit, or another host has asked it.
+    #[serde(skip)]
+    pub inodes: Option<Inodes>,
+}
+
+/// How many more files the array takes, and how many in all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inodes {
+    pub free: u64,
+    pub total: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -197,7 +197,8 @@ impl ArrayWatch {
         let hung = self.marker.probing_since.is_some_and(is_overdue).then_some(Trouble::Hung);
         let no_session = self.session_failure.clone().map(|(_, why)| Trouble::Failing(why));
         let array = hung.or(self.marker_trouble.clone()).or(no_session);
-        let mut health = ArrayHealth { array, room: self.last_room, ..ArrayHealth::default() };
+        let (room, inodes) = (self.last_room, self.last_room.and_then(|room| room.inodes));
+        let mut health = ArrayHealth { array, room, inodes, ..ArrayHealth::default() };
         if health.array.is_some() {
             return health;
         }

@@ -213,7 +213,7 @@ impl State {
             FolderOp::Room => {
                 let free_bytes = self.free_bytes();
                 let total_bytes = self.capacity_bytes.unwrap_or(free_bytes + self.used_bytes());
-                return Ok(FolderReply::Room(Room { free_bytes, total_bytes }));
+                return Ok(FolderReply::Room(Room { free_bytes, total_bytes, inodes: None }));
             }
         }
         Ok(FolderReply::Done)

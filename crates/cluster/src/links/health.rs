@@ -1,6 +1,6 @@
 //! How a host finds the array.
 
-use blockpool_block::{DiskId, Room, VolumeName};
+use blockpool_block::{DiskId, Inodes, Room, VolumeName};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -14,6 +14,8 @@ pub struct ArrayHealth {
     pub folders: BTreeMap<DiskId, Trouble>,
     /// As the array last said. It is asked at least every 30 s.
     pub room: Option<Room>,
+    #[serde(default)]
+    pub inodes: Option<Inodes>,
 }
 
 impl ArrayHealth {

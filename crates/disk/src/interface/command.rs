@@ -44,7 +44,7 @@ pub enum Command {
     MakeRoom,
     /// Gives `Done` once the host has taken in this head, which etcd has had. It needs neither etcd nor the array.
     Learn(Box<Head>),
-    /// Like `LookUp`. While that would wait for etcd, it gives `Guessed` if the array has a closed head.
+    /// Like `LookUp`. While that would wait for etcd, it gives `Guessed` if the folder leaves no doubt of the size.
     Guess,
     /// Uses up the save that this token is reserved for, by a write that changes no byte (A2). It is for a guest that
     /// writes outside blockpool, and needs no etcd. Only the owner takes it. Gives `Done` once the peers hold that write.

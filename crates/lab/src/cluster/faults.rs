@@ -86,6 +86,16 @@ impl Lab {
         self.wait_until_serving(node)
     }
 
+    /// Until then they run for 20 ms in every 520, which is just too often to count as silent.
+    pub fn slow_down(&self, nodes: &[Node], end: std::time::Instant) {
+        while std::time::Instant::now() < end {
+            nodes.iter().for_each(|node| self.pause(*node));
+            std::thread::sleep(Duration::from_millis(500));
+            nodes.iter().for_each(|node| self.resume(*node));
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
     /// Like [`Lab::restart`], but the machine stays up, and the old writer is left to finish.
     pub fn restart_daemon(&self, host: Node) -> Result<()> {
         self.kill_daemon(host)?;

@@ -29,40 +29,47 @@ pub enum Fault {
     Kill,
     Pause,
     Cut,
+    Slow,
 }
 
 impl Fault {
-    fn strike(self, lab: &Lab, host: Node) -> Result<()> {
+    /// Returns once it is time to mend it.
+    fn strike(self, lab: &Lab, hosts: &[Node], until: Instant) -> Result<()> {
         match self {
-            Fault::Kill => lab.kill(host),
-            Fault::Pause => {
-                lab.pause(host);
-                Ok(())
+            Fault::Kill => {
+                // A rack loses its power in one instant.
+                hosts.iter().for_each(|host| lab.pause(*host));
+                hosts.iter().try_for_each(|host| lab.kill(*host))?;
             }
-            Fault::Cut => lab.cut(&[host], &lab.nodes().into_iter().filter(|node| *node != host).collect::<Vec<_>>()),
+            Fault::Pause => hosts.iter().for_each(|host| lab.pause(*host)),
+            Fault::Cut => lab.cut(hosts, &Vec::from_iter(lab.nodes().into_iter().filter(|it| !hosts.contains(it))))?,
+            Fault::Slow => lab.slow_down(hosts, until),
         }
+        std::thread::sleep(until.saturating_duration_since(Instant::now()));
+        Ok(())
     }
 
-    fn mend(self, lab: &Lab, host: Node) -> Result<()> {
+    fn mend(self, lab: &Lab, hosts: &[Node]) -> Result<()> {
         match self {
-            Fault::Kill => lab.restart(host),
-            Fault::Pause => {
-                lab.resume(host);
-                Ok(())
-            }
-            Fault::Cut => lab.heal(),
+            Fault::Kill => hosts.iter().try_for_each(|host| lab.restart(*host))?,
+            Fault::Pause => hosts.iter().for_each(|host| lab.resume(*host)),
+            Fault::Cut => lab.heal()?,
+            Fault::Slow => {}
         }
+        Ok(())
     }
 }
 
 /// The first failure comes two thirds into the storm, when the pool is in full use and much is dirty. Further ones
-/// are spread before it and after it, each on another host.
-fn outages(scale: &Scale, seed: u64) -> Vec<Outage> {
+/// are spread before it and after it, each on another host or rack.
+fn outages(scale: &Scale, seed: u64) -> Vec<Vec<Outage>> {
     let first_host = mix(seed) as usize % scale.hosts;
     let first = (scale.spread() * 2 / 3).saturating_sub((ABSENCE + RETURN) * (scale.faults as u32 * 2 / 3));
     let outage = |n: usize| {
         let from = first + (ABSENCE + RETURN) * n as u32;
-        Outage { host: (first_host + n) % scale.hosts, from, until: from + ABSENCE + RETURN }
+        let racks = scale.racks.unwrap_or(scale.hosts);
+        let hosts = ((first_host + n) % racks..scale.hosts).step_by(racks);
+        hosts.map(|host| Outage { host, from, until: from + ABSENCE + RETURN }).collect()
     };
     (0..scale.faults).map(outage).collect()
 }
@@ -70,7 +77,7 @@ fn outages(scale: &Scale, seed: u64) -> Vec<Outage> {
 pub(super) fn storm(rig: &Rig, fault: Fault) -> Result<Findings> {
     ensure!(rig.setup.against != Rival::Array, "the bare array has no hosts to fail");
     let outages = outages(rig.scale(), rig.setup.seed);
-    let (seen, repairs) = start::play_storm(rig, outages.clone(), |start| {
+    let (seen, repairs) = start::play_storm(rig, outages.concat(), |start| {
         outages.iter().map(|outage| inflict(rig, fault, outage, start)).collect::<Result<Vec<Duration>>>()
     })?;
 
@@ -80,25 +87,27 @@ pub(super) fn storm(rig: &Rig, fault: Fault) -> Result<Findings> {
     Ok(storm::findings(&seen, rig.setup, Drained::Fully).with("faults", figures))
 }
 
-/// Returns how long it took until no disk depended on the host.
-fn inflict(rig: &Rig, fault: Fault, outage: &Outage, start: Instant) -> Result<Duration> {
-    let (host, struck) = (Node::Host(outage.host), start + outage.from);
+/// Returns how long it took until no disk depended on those hosts. A slow one may keep its part.
+fn inflict(rig: &Rig, fault: Fault, outages: &[Outage], start: Instant) -> Result<Duration> {
+    let (hosts, struck) = (Vec::from_iter(outages.iter().map(|it| Node::Host(it.host))), start + outages[0].from);
     std::thread::sleep(struck.saturating_duration_since(Instant::now()));
-    fault.strike(rig.lab, host)?;
-    let repair = wait_for_repair(rig, &host.to_string(), struck);
-    std::thread::sleep(ABSENCE.saturating_sub(struck.elapsed()));
-    fault.mend(rig.lab, host)?;
+    let (lab, limit) = (rig.lab, if let Fault::Slow = fault { ABSENCE } else { REPAIR_LIMIT });
+    let repair = std::thread::scope(|scope| {
+        let strike = scope.spawn(|| fault.strike(lab, &hosts, struck + ABSENCE));
+        std::thread::sleep(POLL);
+        let repair = hosts.iter().try_for_each(|host| wait_for_repair(rig, &host.to_string(), struck + limit));
+        let took = struck.elapsed();
+        strike.join().expect("a fault doesn't panic").and(repair).map(|()| took)
+    });
+    fault.mend(lab, &hosts)?;
     repair
 }
 
-fn wait_for_repair(rig: &Rig, host: &str, struck: Instant) -> Result<Duration> {
-    while struck.elapsed() < REPAIR_LIMIT {
+fn wait_for_repair(rig: &Rig, host: &str, limit: Instant) -> Result<()> {
+    while Instant::now() < limit && rig.volumes.any_disk_depends_on(host)? {
         std::thread::sleep(POLL);
-        if !rig.volumes.any_disk_depends_on(host)? {
-            break;
-        }
     }
-    Ok(struck.elapsed())
+    Ok(())
 }
 
 /// Each disk in turn is filled on one host, and then written once on the next.

@@ -66,6 +66,7 @@ pub fn run(setup: &Setup) -> anyhow::Result<Report> {
         Scenario::StormKill => |rig: &Rig| faults::storm(rig, Fault::Kill),
         Scenario::StormPause => |rig: &Rig| faults::storm(rig, Fault::Pause),
         Scenario::StormCut => |rig: &Rig| faults::storm(rig, Fault::Cut),
+        Scenario::StormSlow => |rig: &Rig| faults::storm(rig, Fault::Slow),
         Scenario::Handover => faults::handover,
         Scenario::Qemu => qemu::run,
         Scenario::Isolation => return isolation::run(setup, &[]),

@@ -68,6 +68,8 @@ pub enum Scenario {
     StormPause,
     /// Hosts are cut off during storm-small. Needs root
     StormCut,
+    /// Hosts run for 20 ms in every 520 during storm-small
+    StormSlow,
     /// Disks with 64 MiB dirty move to another host
     Handover,
     /// One warm boot's reads through QEMU's block layer, beside QEMU on the page cache
@@ -92,7 +94,8 @@ impl Scenario {
     }
 
     pub fn is_storm(self) -> bool {
-        self.is_plain_storm() || matches!(self, Scenario::StormKill | Scenario::StormPause | Scenario::StormCut)
+        use Scenario::{StormCut, StormKill, StormPause, StormSlow};
+        self.is_plain_storm() || matches!(self, StormKill | StormPause | StormCut | StormSlow)
     }
 }
 

@@ -28,6 +28,9 @@ pub struct Scale {
     pub spread_s: f64,
     /// How many hosts fail, one after another, in a scenario with faults.
     pub faults: usize,
+    /// Hosts are dealt to so many racks in turn, and a fault strikes a whole one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub racks: Option<usize>,
 }
 
 impl Scale {
@@ -45,6 +48,7 @@ impl Scale {
             sample: 16,
             spread_s: 56.0,
             faults: 1,
+            racks: None,
         };
         let wide = Scale { hosts: 120, memory_bytes: 128 << 20, ..small };
         match scenario {
@@ -164,6 +168,9 @@ pub struct Overrides {
     /// How many hosts fail, one after another, in a scenario with faults
     #[arg(long)]
     faults: Option<usize>,
+    /// Deal the hosts to so many racks. Each fault then strikes a whole rack
+    #[arg(long)]
+    racks: Option<usize>,
 }
 
 impl Overrides {
@@ -184,12 +191,17 @@ impl Overrides {
             sample: self.sample.unwrap_or(standard.sample),
             spread_s: self.spread.map_or(standard.spread_s, |spread| spread.as_secs_f64()),
             faults: self.faults.unwrap_or(standard.faults),
+            racks: self.racks,
         };
         ensure!(scale.hosts > 1, "--hosts must be at least 2");
         let fewest = if scenario == Scenario::WarmBoots { 1 } else { 2 };
         ensure!(scale.desktops >= fewest, "--desktops must be at least {fewest}");
         ensure!(scale.sample > 0, "--sample must be at least 1");
         ensure!((1..scale.hosts).contains(&scale.faults), "--faults must be at least 1, and less than --hosts");
+        ensure!(
+            scale.racks.is_none_or(|racks| (3..=scale.hosts).contains(&racks)),
+            "--racks must be at least 3, and at most --hosts"
+        );
         Ok(scale)
     }
 }

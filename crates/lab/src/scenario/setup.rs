@@ -82,6 +82,7 @@ impl Setup {
             hosts: if self.against == Rival::Array { 0 } else { scale.hosts },
             memory_bytes: scale.memory_bytes,
             replicas: scale.replicas,
+            failure_domains: scale.racks,
             array,
             backend: self.backend,
             sharing: self.against != Rival::PerHost,

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// The array never fills.
-const ROOM: Room = Room { free_bytes: 1 << 50, total_bytes: 1 << 50 };
+const ROOM: Room = Room { free_bytes: 1 << 50, total_bytes: 1 << 50, inodes: None };
 
 /// A draft has no head yet.
 #[derive(Default)]

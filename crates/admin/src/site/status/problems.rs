@@ -23,6 +23,8 @@ const REQUEST_OVERDUE: Duration = Duration::from_secs(15);
 const LITTLE_ROOM_PERCENT: u64 = 15;
 /// Logging stops at up to 6%, which is held back for the cleaner.
 const LAST_ROOM_PERCENT: u64 = 8;
+/// A generous guess, below which a small share of free inodes is worth a warning.
+const MOST_FILES_OF_DISK: u64 = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -122,6 +124,7 @@ pub(super) fn find(
     hosts.iter().for_each(|host| of_host(&mut problems, host, survey, advice));
     of_array(&mut problems, names, survey);
     of_room(&mut problems, disks, survey);
+    of_inodes(&mut problems, disks, survey);
     of_hanging_guests(&mut problems, survey);
     of_late_writes(&mut problems, survey);
     of_domains(&mut problems, disks, survey);
@@ -259,11 +262,7 @@ fn of_room(problems: &mut Problems, disks: &[DiskRow], survey: &Survey) {
         .filter_map(|host| host.array.room)
         .filter(|room| room.total_bytes > 0 && room.free_bytes < plenty);
     let Some(room) = rooms.min_by_key(|room| room.free_bytes) else { return };
-    let severity = match room.free_bytes.saturating_mul(100) / room.total_bytes {
-        ..LAST_ROOM_PERCENT => Severity::Critical,
-        LAST_ROOM_PERCENT..LITTLE_ROOM_PERCENT => Severity::Warning,
-        _ => return,
-    };
+    let Some(severity) = severity_of_rest(room.free_bytes, room.total_bytes) else { return };
     let what =
         format!("the array is filling up: {} of {} is free", ByteSize(room.free_bytes), ByteSize(room.total_bytes));
     problems.add(
@@ -272,6 +271,28 @@ fn of_room(problems: &mut Problems, disks: &[DiskRow], survey: &Survey) {
         what,
         "grow it, or delete disks or its snapshots; guests' writes wait once it is full",
     );
+}
+
+fn of_inodes(problems: &mut Problems, disks: &[DiskRow], survey: &Survey) {
+    let plenty = (disks.len() as u64 + 1) * MOST_FILES_OF_DISK;
+    let scarce = survey.answers().filter_map(|host| host.array.inodes).filter(|inodes| inodes.free < plenty);
+    let Some(inodes) = scarce.min_by_key(|inodes| inodes.free) else { return };
+    let Some(severity) = severity_of_rest(inodes.free, inodes.total) else { return };
+    let what = format!("the array is running out of files: {} of its {} inodes are free", inodes.free, inodes.total);
+    problems.add(
+        severity,
+        None,
+        what,
+        "raise its limit, or delete files or disks; guests' writes wait once none is free",
+    );
+}
+
+fn severity_of_rest(free: u64, total: u64) -> Option<Severity> {
+    match free.saturating_mul(100).checked_div(total)? {
+        ..LAST_ROOM_PERCENT => Some(Severity::Critical),
+        LAST_ROOM_PERCENT..LITTLE_ROOM_PERCENT => Some(Severity::Warning),
+        _ => None,
+    }
 }
 
 /// Whatever the cause, also one that no host can name.

@@ -11,8 +11,6 @@ use crate::cluster::{Lab, Node};
 use crate::desktops::disk_name;
 
 const TROUBLED_HOST: usize = 1;
-const STOPPED: Duration = Duration::from_millis(500);
-const RUNNING: Duration = Duration::from_millis(20);
 const LOST_PERCENT: u32 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -63,14 +61,7 @@ impl Trouble {
                 let others: Vec<Node> = (0..lab.spec().hosts).map(Node::Host).filter(|other| *other != host).collect();
                 lab.lose_packets(&[host], &others, LOST_PERCENT)?;
             }
-            Trouble::SlowPeer => {
-                while Instant::now() < end {
-                    lab.pause(host);
-                    std::thread::sleep(STOPPED);
-                    lab.resume(host);
-                    std::thread::sleep(RUNNING);
-                }
-            }
+            Trouble::SlowPeer => lab.slow_down(&[host], end),
         }
         sleep_until(end);
         lab.heal()?;
