@@ -1,6 +1,6 @@
 //! The troubles, and inflicting them.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 
