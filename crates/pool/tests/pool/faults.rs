@@ -156,3 +156,20 @@ fn reads_go_on_from_memory_when_only_the_bulk_lane_is_lost() {
     cluster.bed.tamper = Box::new(|_, _, message| !message.is_bulk());
     assert_eq!(cluster.array_blocks(|cluster| assert!(cluster.read(1, 0, 0..4096) < SECOND / 2)), 0);
 }
+
+#[test]
+fn a_read_that_hangs_at_the_array_is_answered_by_a_home_that_is_back() {
+    for pause_millis in [500, 2050, 3000, 10_000] {
+        let mut cluster = Cluster::new(3, 8192);
+        cluster.read(2, 0, 0..1024);
+        let for_ever = cluster.bed.now + 3600 * SECOND;
+        cluster.bed.hosts.iter_mut().for_each(|host| host.without_array_until = for_ever);
+        cluster.bed.hosts[2].silent = true;
+        cluster.start_read(0, &image(0), 0..1024);
+        cluster.bed.run_for(SECOND * pause_millis / 1000);
+        cluster.bed.hosts[2].silent = false;
+        let back_at = cluster.bed.now;
+        assert!(cluster.next_found().1.iter().all(Option::is_some));
+        assert!(cluster.bed.now.since(back_at) < 3 * SECOND);
+    }
+}
