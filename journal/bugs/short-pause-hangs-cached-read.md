@@ -8,4 +8,5 @@
 
 **Cause.** By reading: a lookup in the pool ends in bounded time, and the read then falls through to the array for good. Nothing asks the pool again while that request hangs.
 
-**Open,** and untried. The script of this name shows it. The pool would have to look again for each read that waits for the array.
+**Fix.** The cause was rather that a silent home's asks go to the next, and never come back. Now a guest's host asks the page's home again each second. A lookup by fingerprint is still made only once,
+so a block that only a paused host has, under another name, still waits for the array. No test shows that. The script of this name failed before, as did `a_read_that_hangs_at_the_array_…`.

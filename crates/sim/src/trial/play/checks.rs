@@ -128,7 +128,7 @@ impl World {
         let values = read_at(&self.array.contents, self.subjects[subject].id, to.base);
         let history = &mut self.subjects[subject].history;
         if !self.array.has_gone_back() {
-            let has_lost_all = from.peers().len() == self.plan.replicas && from.owner().is_some();
+            let has_lost_all = from.peers().len() >= self.plan.replicas && from.owner().is_some();
             let floor = if has_lost_all { history.durable_floor() } else { history.floor(self.now) };
             history.check_state(&floor, &values, Verdict::DurableLost)?;
         }

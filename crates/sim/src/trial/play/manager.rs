@@ -287,9 +287,11 @@ impl World {
         head.holders().any(|holder| self.crashed.contains(&holder))
     }
 
-    /// A holder that has left in good order has a rescue file to stand in for it.
+    /// A holder that has left in good order has a rescue file to stand in for it, or as the owner one more peer.
     pub fn has_lost_its_holders(&self, head: &Head) -> bool {
-        head.owner().is_some() && head.holders().all(|holder| self.crashed.contains(&holder))
+        let has_spare = head.peers().len() > self.plan.replicas;
+        let has_handed_over = |holder| has_spare && head.owner() == Some(holder) && !self.is_running(holder);
+        head.owner().is_some() && head.holders().all(|it| self.crashed.contains(&it) || has_handed_over(it))
     }
 
     pub fn reopen(&mut self, subject: usize, host: usize) {
