@@ -17,8 +17,16 @@ A listed host is asked with the message that seals a log, so there is no new one
 
 ## The model
 
-`models/readers.cc` came first. It is safe while the array goes back twice, or etcd once, and finds all ten planted bugs.
-I had expected an eleventh, a watch that ignores a denial. That is safe, since both witnesses deny for longer than a gap. etcd going back twice is not: it must lose the list and get it back within 2.7 s, as under S15.
+`models/readers.cc` came first. It is safe while the array goes back twice, or etcd goes back twice and is copied, and finds all ten planted bugs.
+I had expected an eleventh, a watch that ignores a denial. That is safe, since the array denies for longer than a gap.
+
+## Why etcd alone confirms nothing
+
+At first it did, as under S15, and cached reads went on while the array hung. That passed the model, 1,500 of the simulator's trials and the corner tests. **`etcds-side-by-side` then read old data.**
+There the taker uses a copy of etcd, so its notice never reaches the reader's, and the reader's mount hangs. Neither model had a second etcd. This one has now, and finds it as `etcd_confirms`.
+
+That reader sees just what it sees in `backup-hangs-while-array-is-down`: a silent array, and an etcd that has its head. So that stays a known issue. Only every host's word could tell the two apart,
+and a backup would stop at its next uncached block anyway. A lone owner does believe etcd alone, and by reading has the same weakness. No test shows that.
 
 ## Why there is no lease
 
@@ -28,7 +36,7 @@ With one question after each read, such a raise does harm only if a witness also
 ## Costs
 
 - A host's first read writes etcd's entry, and so does its last reader's end.
-- While it watches, it asks each witness every 0.7 s. That ends a minute after the last read, unless one is down. A reader that has been idle for longer when an outage begins still waits.
+- While it watches, it asks each witness every 0.7 s. That ends a minute after the last read, unless etcd is down. A reader that has been idle for longer when an outage begins still waits.
 - The list names eight hosts, since each reads the whole entry. With more, or with one that has died, the next takeover waits 3 s. With living ones it takes a round trip and two more writes to etcd.
 - A lone owner's reads now also ask etcd only once the array is 0.2 s late.
 

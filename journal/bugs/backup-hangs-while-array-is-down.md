@@ -8,4 +8,4 @@
 
 **Cause.** That of [backup-hangs-while-etcd-is-down](backup-hangs-while-etcd-is-down.md): `while_closed` confirms each read by a look, which needs both etcd and the array.
 
-**Fix.** [Rule S18](../readers-of-closed-disks.md). The script of this name failed before.
+**Open.** The script of this name shows it. etcd's word alone would give old reads if etcd went back after a takeover (P11). [It was tried](../readers-of-closed-disks.md#why-etcd-alone-confirms-nothing), and gave old reads beside a copy of etcd.

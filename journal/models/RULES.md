@@ -71,7 +71,7 @@ A seal, a reset or a revert first ends the publication, and the next begins empt
 The thread notes the version, takes the blocks, and answers only if the version is the same and the lease holds by a time from after the read came. Where the clock may stop, nothing is published.
 
 **S18. Readers of a closed disk.** A host may put itself on the **list** in etcd's entry of a closed head, unless that has a **notice**. Its **watch** begins when a look then finds that head, and breaks after a gap with no confirmation.
-While it is unbroken, the array alone confirms a read that came before the question, and so does an entry that lists the host and has no notice.
+While it is unbroken, the array alone confirms a read that came before the question. etcd alone confirms nothing.
 Raising an entry that lists anybody only sets the notice. The list is emptied once each host on it has then said that its watch is over, or once the notice and the later head have both stood for longer than a gap.
 
 ## Attachments

@@ -1,12 +1,13 @@
 // An explicit-state model, with time, of a host that reads a closed disk: rule S18 of RULES.md.
-// Usage: readers [array_back=N] [etcd_back=N] [planted bug]. README.md says what is modelled and what is not.
+// Usage: readers [array_back=N] [etcd_back=N] [etcd_copy=1] [planted bug]. README.md says what is modelled and what is not.
 #include "search.h"
 
 int arrayBack = 0, etcdBack = 0;  // how often each may go back
+int etcdCopy = 0;                 // whether takers may come to use a copy of etcd
 constexpr int GAP = 3, NOTICE = 3, NEVER = GAP;
 
 #define BUGS(X)                                                                                       \
-  X(none) X(reader_unlisted) X(join_after_notice) X(join_without_array) X(etcd_ignores_notice)        \
+  X(none) X(reader_unlisted) X(join_after_notice) X(join_without_array) X(etcd_confirms)              \
   X(raise_passes_readers) X(short_notice) X(array_not_asked_again) X(answer_keeps_question)           \
   X(gap_from_answer) X(earlier_question_confirms)
 #define ENUM(name) name,
@@ -30,7 +31,7 @@ struct Question {
 
 struct State {
   bool isRenamed = false, isWritten = false;
-  Entry entry = BARE;
+  Entry entry = BARE, original = ENTRIES;  // the reader keeps the original, once there is a copy
   signed char formerEntries = 1 << BARE, arrayBacks = 0, etcdBacks = 0;
   Taker taker = AWAY;
   signed char waited = 0;
@@ -42,6 +43,8 @@ struct State {
 
   bool isUnbroken() const { return confirmedAge < GAP; }
   void store(Entry next) { entry = next, formerEntries |= 1 << next; }
+  Entry seen() const { return original == ENTRIES ? entry : original; }
+  void change(Entry next) { original == ENTRIES ? store(next) : void(original = next); }
   void breakOff() { confirmedAge = NEVER, questions = {}; }
 };
 
@@ -50,17 +53,17 @@ using Steps = std::vector<Next<State>>;
 
 bool answer(State& s, int asked) {
   if (asked == ARRAY) return !s.isRenamed;
-  if (asked == LOOK) return (!s.isRenamed || bug == join_without_array) && s.entry != RAISED;
-  if (asked == JOIN && bug == reader_unlisted) return s.entry == BARE;
-  if (asked == JOIN && s.entry == BARE) s.store(LISTED);
-  if (asked == JOIN && bug == join_after_notice) return s.entry != RAISED;
-  return s.entry == LISTED || (s.entry == NOTICED && bug == etcd_ignores_notice);
+  if (asked == LOOK) return (!s.isRenamed || bug == join_without_array) && s.seen() != RAISED;
+  if (asked == JOIN && bug == reader_unlisted) return s.seen() == BARE;
+  if (asked == JOIN && s.seen() == BARE) s.change(LISTED);
+  if (asked == JOIN && bug == join_after_notice) return s.seen() != RAISED;
+  return s.seen() == LISTED;
 }
 
 void readerSteps(const State& from, Steps& out) {
   if (!from.hasRead) STEP("a read comes", s.hasRead = true, s.isReadAfterWrite = s.isWritten);
   if (from.isUnbroken()) STEP("the reader ends its watch", s.breakOff());
-  else if (from.entry == LISTED && from.questions == State{}.questions) STEP("it leaves the list", s.store(BARE));
+  else if (from.seen() == LISTED && from.questions == State{}.questions) STEP("it leaves the list", s.change(BARE));
   const char* asks[] = {"it asks the array", "it asks etcd", "it asks to be listed"};
   const char* answers[] = {"the array answers", "etcd answers", "etcd answers the join", "both answer a look"};
   for (int asked = 0; asked < QUESTIONS; asked++) {
@@ -71,6 +74,7 @@ void readerSteps(const State& from, Steps& out) {
     if (it.stage != IDLE) STEP("a question fails", s.questions[asked] = {});
     if (it.stage == NO) STEP("a denial breaks the watch", s.breakOff());
     if (it.stage == YES && asked == JOIN) STEP("it looks", s.questions[LOOK] = {SENT, it.age, it.isAfterRead}, s.questions[JOIN] = {});
+    if (asked == ETCD && bug != etcd_confirms) continue;
     if (it.stage != YES || asked == JOIN || (asked < JOIN && !from.isUnbroken())) continue;
     STEP("the head is confirmed", s.confirmedAge = bug == gap_from_answer ? 0 : std::min(s.confirmedAge, it.age), s.questions[asked] = {});
     bool servesRead = it.isAfterRead || bug == earlier_question_confirms;
@@ -101,6 +105,7 @@ Steps successors(const State& from) {
   STEP("time passes", s.confirmedAge += s.confirmedAge < NEVER, s.waited += s.taker == WAITING && s.waited < NOTICE;
        for (Question& it : s.questions) it.age += it.stage != IDLE && it.age < NEVER);
   if (from.isRenamed && from.arrayBacks < arrayBack) STEP("the array goes back", s.isRenamed = false, s.arrayBacks++);
+  if (etcdCopy && from.original == ENTRIES) STEP("takers go on with a copy of etcd", s.original = s.entry);
   for (int former = 0; former < ENTRIES && from.etcdBacks < etcdBack; former++)
     if (from.formerEntries >> former & 1) STEP("etcd goes back", s.entry = Entry(former), s.etcdBacks++);
   return out;
@@ -112,7 +117,8 @@ int main(int argc, char** argv) {
     auto name = std::ranges::find(bugNames, arg);
     if (name != bugNames.end()) bug = Bug(name - bugNames.begin());
     else if (arg == "trace=1") trace = true;
-    else if (sscanf(arg.c_str(), "array_back=%d", &arrayBack) + sscanf(arg.c_str(), "etcd_back=%d", &etcdBack) != 1)
+    else if (sscanf(arg.c_str(), "array_back=%d", &arrayBack) + sscanf(arg.c_str(), "etcd_back=%d", &etcdBack) +
+                 sscanf(arg.c_str(), "etcd_copy=%d", &etcdCopy) != 1)
       return fprintf(stderr, "bad argument: %s\n", arg.c_str()), 2;
   }
   search<State>(successors, [](const State&) { return false; }, trace);

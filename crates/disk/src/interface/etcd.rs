@@ -15,7 +15,7 @@ pub struct Witness {
     pub readers: Readers,
 }
 
-/// The hosts that may believe the array or etcd alone that the disk is still closed (S18).
+/// The hosts that may believe the array alone that the disk is still closed (S18).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Readers {
     pub named: Vec<Reader>,

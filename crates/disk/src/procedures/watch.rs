@@ -1,4 +1,5 @@
-//! Confirms the head for the reads of a lone owner (S15) or of a closed disk (S18), also while the array or etcd is down.
+//! Confirms the head for the reads of a lone owner (S15), also while the array or etcd is down, and for those of a closed
+//! disk (S18), also while etcd is.
 
 use super::detour;
 use super::witness::{change_readers, look, read_entry};
@@ -13,7 +14,7 @@ use std::time::Duration;
 
 /// While no read waits. It leaves a slow answer 2 s before the watch breaks.
 const ASK_EVERY: Duration = Duration::from_millis(700);
-/// Reads go by the array, and by etcd only once the array has owed an answer for this long.
+/// An owner's reads go by the array, and by etcd only once the array has owed an answer for this long.
 const ARRAY_IS_LATE_AFTER: Duration = Duration::from_millis(200);
 /// A closed disk is watched for this long after its last read, since a VM may keep a CD for months and never read it.
 const IDLE_AFTER: Duration = Duration::from_secs(60);
@@ -88,6 +89,11 @@ impl Run<'_> {
         state.watch.as_mut().filter(|watch| watch.run == Some(self.serial))
     }
 
+    /// A reader asks etcd only whether it is still listed. A taker's notice may stand in a copy of that etcd.
+    fn goes_by(&self, witness: usize) -> bool {
+        witness == ARRAY || self.reader.is_none()
+    }
+
     fn is_confirmed_by(&self, entry: Option<Witness>) -> bool {
         entry.is_some_and(|it| it.head == *self.head && self.reader.is_none_or(|reader| it.readers.admits(reader)))
     }
@@ -135,7 +141,7 @@ impl Run<'_> {
 
     async fn next_turn(&self, witness: usize, asked_at: Time) {
         let for_read = |state: &State| {
-            let watch = state.watch.as_ref().filter(|watch| watch.is_wanted())?;
+            let watch = state.watch.as_ref().filter(|watch| watch.is_wanted() && self.goes_by(witness))?;
             Some((if witness == ETCD { watch.unanswered_since[ARRAY]? + ARRAY_IS_LATE_AFTER } else { asked_at }, ()))
         };
         race(self.disk.when_due(for_read), self.disk.io.sleep_until(asked_at + ASK_EVERY)).await;
@@ -152,7 +158,9 @@ impl Run<'_> {
             match self.ask(witness).await {
                 Some(true) if self.is_unbroken() => {
                     self.of(&mut disk.state()).into_iter().for_each(|watch| watch.unanswered_since[witness] = None);
-                    self.confirm(serial, Some(asked_at));
+                    if self.goes_by(witness) {
+                        self.confirm(serial, Some(asked_at));
+                    }
                 }
                 Some(_) => return,
                 None => disk.io.sleep_until(asked_at + ASK_EVERY).await,

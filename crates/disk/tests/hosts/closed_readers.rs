@@ -31,19 +31,27 @@ fn time_to_start(rig: &mut Rig, disk: DiskId) -> Duration {
 }
 
 #[test]
-fn cached_reads_go_on_while_either_etcd_or_the_array_is_down() {
-    let outages: [fn(&mut Rig); 3] =
-        [|rig| rig.faults.etcd_calls_left = Some(0), |rig| rig.hang(|_| true), |rig| rig.fail(io_error(), |_| true)];
-    for outage in outages {
-        let (mut rig, disk, readers) = read_on(3, [1, 2]);
-        let head = rig.head(disk);
-        outage(&mut rig);
-        for pause in [0, 3, 600] {
-            rig.run(pause);
-            assert!(readers.iter().all(|reader| rig.reads_within(1, *reader, 1)));
-        }
-        assert_eq!(rig.head(disk), head);
+fn reads_go_on_while_etcd_is_down() {
+    let (mut rig, disk, readers) = read_on(3, [1, 2]);
+    let head = rig.head(disk);
+    rig.faults.etcd_calls_left = Some(0);
+    for pause in [0, 3, 600] {
+        rig.run(pause);
+        assert!(readers.iter().all(|reader| rig.reads_within(1, *reader, 1)));
     }
+    assert_eq!(rig.head(disk), head);
+}
+
+#[test]
+fn a_read_waits_for_the_array_since_etcd_may_be_a_copy() {
+    let (mut rig, _, readers) = read_on(3, [1]);
+    rig.hang(|_| true);
+    let read = rig.submit(readers[0], read_of(0, 1));
+    rig.run(10);
+    assert!(rig.take_reply(read).is_none());
+    rig.mend_array();
+    rig.run(1);
+    assert!(matches!(rig.take_reply(read), Some(Reply::Blocks(_))));
 }
 
 #[test]
