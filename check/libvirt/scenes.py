@@ -267,30 +267,32 @@ def growth(stage: Stage) -> None:
 
 @scene
 def vhost_user(stage: Stage) -> None:
-    """The raw disk, and one that is plugged in, go over vhost-user."""
+    """All of the VM's disks go over vhost-user, since one over NBD would keep it on a host whose daemon is down."""
     disk = stage.blockpool("libvirt", "xml", "raw", "--vhost-user")
     stage.here.virsh("destroy", VM).succeeds()
     shared = "<memoryBacking><access mode='shared'/></memoryBacking>"
     stage.change_domain(lambda xml: xml.replace("<os>", shared + "<os>"))
-    stage.change_domain(lambda xml: re.sub("<disk.*?</disk>", disk, xml, count=1, flags=re.DOTALL))
+    stage.change_domain(lambda xml: re.sub("<disk.*</disk>", disk, xml, flags=re.DOTALL))
+    stage.disks.remove("overlay")
     stage.here.virsh("start", VM).fails("memfd")
     stage.change_domain(lambda xml: xml.replace("<access ", "<source type='memfd'/><access "))
     stage.here.virsh("start", VM).succeeds()
     stage.assert_works()
     stage.blockpool("disk", "create", "more", "--size", "16MiB")
-    stage.blockpool("libvirt", "plug", VM, "more", "--target", "vdc", "--vhost-user")
+    stage.blockpool("libvirt", "plug", VM, "more", "--target", "vdb", "--vhost-user")
     stage.disks.append("more")
     stage.assert_works()
     stage.blockpool("libvirt", "resize", VM, "raw", "--size", "1G")
     stage.lab("restart", stage.here.name)
     stage.assert_works()
-    stage.here.virsh("snapshot-create-as", VM, "internal").fails("require all disks")
+    stage.here.virsh("snapshot-create-as", VM, "internal").fails("snapshot")
     stage.here.virsh("blockcopy", VM, "vda", stage.work / "copy", "--transient-job").fails("not supported")
     stage.here.virsh("managedsave", VM).succeeds()
     stage.assert_detached()
     stage.here.virsh("start", VM).succeeds()
     stage.assert_works()
     stage.migration("--postcopy").fails("postcopy")
+    stage.assert_attached_here()
     stage.migrate()
     migration = stage.slow_migration()
     stage.here.virsh("domjobabort", VM).succeeds()

@@ -288,7 +288,10 @@ impl Newcomer<'_> {
         marks: MarkChange,
         head: &Head,
     ) -> Result<()> {
-        (self.note_undo)(token, Parting::back_to(head, wanted.layer == Layer::Backing))?;
+        let mut undo = Parting::back_to(head, wanted.layer == Layer::Backing);
+        // That mark is the running source's. With it the undo would wait for a handover, as a save's does.
+        undo.marks.saved.take_if(|_| matches!(mode, AttachMode::Incoming { .. }));
+        (self.note_undo)(token, undo)?;
         self.site.ledger.hold(&self.domain.uuid, &Held { disk: wanted.disk.clone(), token })?;
         let restarts_at_poweroff = Some(self.domain.restarts_on_poweroff && wanted.layer.is_written());
         let options = AttachOptions {

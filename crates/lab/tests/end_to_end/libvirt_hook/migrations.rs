@@ -32,6 +32,18 @@ fn a_start_after_an_offline_migration_is_a_start() {
 }
 
 #[test]
+fn a_restored_vms_destination_that_fails_before_it_runs_leaves_no_token() {
+    let cluster = cluster();
+    let [source, destination] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    source.start();
+    source.launch(Some("restore"), &source.save()).unwrap();
+    let xml = destination.calls(&destination.xml(&source.metadata()), &["migrate", "prepare"]).unwrap();
+    destination.release_with(&xml, "failed");
+    assert_eq!(DISKS.map(|disk| attachments(&cluster, disk).len()), [1, 1]);
+    source.assert_writes(1);
+}
+
+#[test]
 fn a_write_that_blocks_a_migration_ends_it() {
     let cluster = cluster();
     let [source, destination] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
