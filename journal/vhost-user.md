@@ -57,8 +57,33 @@ A ring's page is marked in a migration's log before and after each store. A chan
 - The daemon may be the last to unmap an ended guest's memory, and then has to free it. A thread does that.
 - QEMU replaces a region by removing it and adding others, while the guest runs. So a removed one stays until the next message of another kind.
 
+## What it costs
+
+A thousand idle devices, each with 4 GiB of memory and one started ring, added no thread but the one that unmaps, under 3 MiB, and four descriptors each. The daemon took 0.6% of a core with them, and 0.4% without.
+
+The first copy into each page of a guest's is a page fault. The lab's guests use a few buffers again and again, so its figures leave that out. These are from a small program, in µs of CPU for 32 KiB, in two runs.
+
+| The pages | A plain copy | With a read of each page first |
+|---|--:|--:|
+| are mapped | 2.1 to 4.7 | |
+| exist, and lie together | 17, 17 | 10, 11 |
+| exist, and are scattered | 19, 19 | 18, 18 |
+| have never been touched | 22 to 32 | 27 to 37 |
+
+A read's fault also maps its neighbours, but that helps in only one case of three, so it isn't done. To map all of a guest's memory at the start would allocate it all.
+A new page costs its fault with any front end. Huge pages should remove most of this, and were not tried.
+
 ## The prototype's stall of 30 s
 
 The prototype didn't offer `VIRTIO_RING_F_EVENT_IDX`. Without it, the test's driver (virtio-driver 0.6.1) switches interrupts on with a plain store, and then reads the used index with no fence between.
 So it can miss an answer while the device misses that it wants an interrupt. With the feature, which is now offered, the library has the fence. This is from reading its source, and the stall was not reproduced.
 It doesn't explain the two stalls in restarts behind `qemu-storage-daemon`.
+
+## Found on the way
+
+QEMU refuses post-copy with vhost-user before the destination runs. If the VM had been restored, the hook's undo then carried the source's mark of a save, and waited for a handover that never came. That was so over NBD too.
+
+## Not tried
+
+KVM, Windows, huge pages and packed rings. Looking at the rings while the daemon polls: it polls their kicks, so a guest still leaves its VM once for each batch.
+The check of the promises can't play on it, since its guests need odd offsets and several connections.
