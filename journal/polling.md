@@ -56,6 +56,18 @@ The second pair of runs lost 66 and 23 s to stolen cores, and the first with pol
 **A lone read takes two fifths of the time, but a boot gains only a tenth, for twice the CPU.** That is 0.6 s of an idle core for each 0.1 s that a desktop saves.
 Deep queues gained nothing, since a thread that sleeps finds more requests when it wakes. So the threads for hits and for links don't poll. The clients' workers always did, and now do so only on idle cores.
 
+The limit of those 4 KiB reads seems to be fio's. Without polling, the hosts used 4.2 cores for eight connections, so no thread was full, and with no wake-ups to wait for the rate didn't rise.
+I did not find what limits the writes. Their profile is flat: copies 10%, hashing 8%, AES 6% and the store's table 10%, on a machine too busy for the driver to lend anything.
+
+**Where cores are short, nothing polls.** This is `restart-alike` with three hosts and three desktops, no limits on the links, and `--host-cores 2 --busy-guests 2`. It is one run each on an overloaded machine, so only the counts can be trusted.
+
+| | 57756598 | With all of this page |
+|---|--:|--:|
+| Polls | | 0 |
+| Of 26,720 reads, those that skipped the driver | 912 | 21,553 |
+| The hosts' CPU for a request, µs | 97 | 90 |
+| The median wait, s | 3.06 | 3.06 |
+
 ## The read in five
 
 A boot reads 96% of its blocks for the first time, and only a read through the driver published a block. In the whole storm each host had 33 desktops of six images, so 17% of all reads were a host's first of their blocks.
