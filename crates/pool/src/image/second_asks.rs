@@ -32,7 +32,7 @@ fn is_hopeless(members: &Members, ask: &OpenAsk) -> bool {
     match ask.turn {
         Turn::First => ask.timed_from.is_some() && !members.is_prompt(ask.to),
         Turn::Second => !members.answers(ask.to),
-        Turn::Overtaken => false,
+        Turn::Overtaken | Turn::Again => false,
     }
 }
 

@@ -173,3 +173,14 @@ fn a_read_that_hangs_at_the_array_is_answered_by_a_home_that_is_back() {
         assert!(cluster.bed.now.since(back_at) < 3 * SECOND);
     }
 }
+
+#[test]
+fn a_bad_block_fails_although_its_home_is_asked_again() {
+    for host in 0..2 {
+        let mut cluster = Cluster::new(2, 1024);
+        cluster.bed.array.latency = 3 * SECOND / 2;
+        cluster.bed.tamper = Box::new(|_, _, message| !matches!(message, Message::Ask(_)));
+        cluster.start_read(host, &image(9), BAD_BLOCK..BAD_BLOCK + 1);
+        assert_eq!(cluster.next_found().1, [None]);
+    }
+}
