@@ -1,7 +1,7 @@
 # shellcheck shell=bash disable=SC2034 # The scripts that source this use them.
 # The kinds of test, as nextest's filters.
 
-clockless='package(/^blockpool-(block|disk|fuzz|hits|host|pool|sim|store|workload)$/)'
+clockless='package(/^blockpool-(block|disk|figures|fuzz|hits|host|pool|sim|store|workload)$/)'
 check='binary(check)'
 nfs='test(/^nfs::every_scene/)'
 commands='binary(interrupted_commands)'

@@ -51,7 +51,7 @@ pub(crate) use operator::no_such_disk;
 pub use site::array::init_array;
 pub use site::df::{Df, Space};
 pub use site::figures::{BootRow, Sources, Split, date};
-pub use site::memory::Memory;
+pub use site::memory::{BootMemory, HostMemory, Memory};
 pub use site::recover::{Consent, delete_to_make_room, ensure_is_latest, recover};
 pub use site::report::{Peak, Percentiles, Report, Saved, Timeline};
 pub use site::status::{HostRow, HostState, Problem, Severity, Status, Totals};

@@ -48,7 +48,8 @@ impl Span {
         };
         let (first, last) = (self.step_of(period.began) as usize, self.step_of(period.ended()) as usize);
         for (step, sum) in steps.iter_mut().enumerate().take(last.saturating_add(1)).skip(first) {
-            *sum = sum.saturating_add(share_before(self.start_of(step + 1)) - share_before(self.start_of(step)));
+            let earlier = share_before(self.start_of(step).max(self.since));
+            *sum = sum.saturating_add(share_before(self.start_of(step + 1)).saturating_sub(earlier));
         }
     }
 }
@@ -80,7 +81,7 @@ impl Digest {
     }
 
     pub fn add_period(&mut self, span: &Span, period: &Period) {
-        if period.ended() >= span.since {
+        if period.ended() > span.since {
             span.deal(period, period.array_ops, &mut self.array_ops);
             span.deal(period, period.guest_ops, &mut self.guest_ops);
             self.sources = self.sources.plus(period.sources);
@@ -123,7 +124,7 @@ mod tests {
         };
         assert_eq!(dealt(25_000, 10_000, 7), [0, 7, 0, 0]);
         assert_eq!(dealt(20_000, 20_000, 100), [0, 25, 50, 25]);
-        assert_eq!(dealt(55_000, 40_000, 100), [25, 25, 0, 0]);
+        assert_eq!(dealt(55_000, 40_000, 100), [13, 25, 0, 0]);
         assert_eq!(dealt(15_000, 0, 3), [0, 0, 3, 0]);
         assert_eq!(dealt(55_000, 10_000, 100), [0; 4]);
     }

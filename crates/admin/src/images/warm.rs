@@ -31,6 +31,8 @@ pub struct BootInPool {
     pub percent: u32,
     /// The same for the host that has least of it in its own memory. Hosts that don't answer are left out.
     pub percent_on_hosts: u32,
+    /// Whether every host is to keep it. A short trace, or one that is in order, is only fetched ahead.
+    pub is_kept: bool,
 }
 
 /// How many blocks of a sample the cell has that has fewest, and the host that has fewest.
@@ -41,15 +43,16 @@ struct Held {
 }
 
 impl Held {
-    fn of_boot(self, bytes: u64, sample: &[Fingerprint]) -> BootInPool {
+    fn of_boot(self, trace: &[Step], sample: &[Fingerprint]) -> BootInPool {
         let percent = |held: usize| (held * 100).checked_div(sample.len()).unwrap_or(100) as u32;
-        BootInPool { bytes, percent: percent(self.in_cell), percent_on_hosts: percent(self.on_host) }
+        let (bytes, is_kept) = (bytes_of(trace), is_kept_resident(trace));
+        BootInPool { bytes, percent: percent(self.in_cell), percent_on_hosts: percent(self.on_host), is_kept }
     }
 }
 
 impl BootInPool {
     pub fn describe(self, image: &str) -> String {
-        let BootInPool { bytes, percent, percent_on_hosts } = self;
+        let BootInPool { bytes, percent, percent_on_hosts, .. } = self;
         let on_hosts = format!("and at least {percent_on_hosts}% on each host");
         format!("a boot of {image} reads {}, of which {percent}% is in the pool {on_hosts}", ByteSize(bytes))
     }
@@ -84,7 +87,7 @@ impl Operator {
                 (most, last_gain) = (done, Instant::now());
             }
             if done == sample.len() || last_gain.elapsed() > STALLED_AFTER {
-                return Ok(held.of_boot(bytes, &sample));
+                return Ok(held.of_boot(&trace, &sample));
             }
             bar.set_position(bytes * done as u64 / sample.len() as u64);
             sleep(POLL).await;
@@ -99,7 +102,7 @@ impl Operator {
         }
         let sample = self.sample_of(image, &trace).await?;
         let held = self.held(&self.by_cell(members).await?, &sample).await;
-        Ok(Some(held.of_boot(bytes_of(&trace), &sample)))
+        Ok(Some(held.of_boot(&trace, &sample)))
     }
 
     /// The fingerprints of some of the boot's blocks that aren't zeros. Reading them needs no index.

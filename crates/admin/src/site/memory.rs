@@ -11,11 +11,11 @@ use tokio::time::timeout;
 
 #[derive(Debug, Serialize)]
 pub struct Memory {
-    /// Whether every host that answers has room for all boots. None if that can't be told yet.
+    /// False if a host has no room for them all. None if they may fit, but some host that answers lacks a part.
     pub holds_all_boots: Option<bool>,
     /// Those that answer.
     pub hosts: Vec<HostMemory>,
-    /// Of the images that have a trace.
+    /// Those that every host is to keep.
     pub boots: Vec<BootMemory>,
     /// The distinct content in the hosts' caches, summed over the hosts.
     pub cached_bytes: u64,
@@ -48,21 +48,24 @@ impl Operator {
         let survey = self.contacts.survey().await?;
         let answering = survey.answering();
         let boot_of = async |image: &Image| {
-            let boot = timeout(BOOT_WITHIN, self.boot_in_pool(image, &answering)).await.ok()?.ok()??;
+            let boot =
+                timeout(BOOT_WITHIN, self.boot_in_pool(image, &answering)).await.ok()?.ok()?.filter(|it| it.is_kept)?;
             let (in_pool_percent, on_hosts_percent) = (boot.percent, boot.percent_on_hosts);
             Some(BootMemory { image: image.volume.to_string(), bytes: boot.bytes, in_pool_percent, on_hosts_percent })
         };
         let mut hosts = Vec::from_iter(survey.answers().map(HostMemory::of));
         hosts.sort_by(|a, b| a.name.cmp(&b.name));
+        let boots = Vec::from_iter(join_all(images.iter().map(boot_of)).await.into_iter().flatten());
+        let are_loaded = boots.iter().all(|boot| boot.on_hosts_percent == 100);
         let says = |verdict| hosts.iter().any(|host| host.holds_all_boots == verdict);
         let pools = || survey.answers().map(|status| &status.host.pool);
         let cached = |pool: &blockpool_pool::Stats| pool.kept_bytes.saturating_add(pool.local_copy_bytes);
         Ok(Memory {
             holds_all_boots: match says(Some(false)) {
                 true => Some(false),
-                false => (says(Some(true)) && !says(None)).then_some(true),
+                false => (says(Some(true)) && !says(None) && are_loaded).then_some(true),
             },
-            boots: join_all(images.iter().map(boot_of)).await.into_iter().flatten().collect(),
+            boots,
             cached_bytes: pools().map(cached).fold(0, u64::saturating_add),
             saved_by_deduplication_bytes: pools()
                 .map(|pool| cached(pool) as f64 * (pool.dedup_ratio - 1.0).max(0.0))

@@ -2,7 +2,7 @@
 
 use super::print::{self, bytes};
 use anyhow::{Result, bail};
-use blockpool_admin::{BootInPool, Df, Memory, Operator, Space};
+use blockpool_admin::{BootMemory, Df, HostMemory, Memory, Operator, Space};
 use clap::Args;
 
 #[derive(Args)]
@@ -58,35 +58,33 @@ fn describe(df: &Df, has_all: bool) -> String {
 }
 
 fn describe_memory(memory: &Memory) -> String {
-    let with = |verdict| memory.hosts.iter().filter(move |host| host.holds_all_boots == verdict);
-    let Some(host) = with(memory.holds_all_boots).min_by_key(|host| host.room_bytes) else {
+    let is_short = |host: &&HostMemory| host.holds_all_boots == Some(false);
+    let Some(host) = memory.hosts.iter().min_by_key(|host| (!is_short(host), host.room_bytes.unwrap_or(u64::MAX)))
+    else {
         return "No host answers, so nothing is known of their memory.".into();
     };
     let (name, kept, room) = (&host.name, bytes(host.boot_bytes), bytes(host.room_bytes.unwrap_or(0)));
-    let some = format!("{} of {} hosts", with(memory.holds_all_boots).count(), memory.hosts.len());
-    let verdict = match memory.holds_all_boots {
-        Some(true) if memory.boots.is_empty() => {
-            format!("No boot is known yet. Each host has room for at least {room} of them.")
-        }
-        Some(true) => {
-            format!("Every host's memory holds all boots. {name} has least room: they take {kept} of its {room}.")
-        }
+    let mut lines = vec![match memory.holds_all_boots {
+        Some(true) if host.boot_bytes == 0 => format!("No boot is known yet. Each host has room for {room} of them."),
+        Some(true) => format!("Every host's memory holds all boots. On {name} they take {kept}, of room for {room}."),
         Some(false) => format!(
-            "The boots don't all fit in the memory of {some}, such as {name} with room for {room}. Raise host.memory, or \
-             delete images."
+            "The boots don't all fit in the memory of {} of {} hosts. {name} has room for {room}. Raise host.memory, or \
+             delete images.",
+            memory.hosts.iter().filter(is_short).count(),
+            memory.hosts.len()
         ),
-        None => format!(
-            "Whether all boots fit in memory is not known yet: {some} are still loading them, or are too old to say."
-        ),
-    };
-    let boots = memory.boots.iter().filter(|boot| boot.on_hosts_percent < 100).map(|boot| {
-        let boot_in_pool =
-            BootInPool { bytes: boot.bytes, percent: boot.in_pool_percent, percent_on_hosts: boot.on_hosts_percent };
-        format!("Now {}.\n", boot_in_pool.describe(&boot.image))
-    });
+        None => {
+            "No host is short of memory for the boots so far, but some have yet to load them or to be upgraded.".into()
+        }
+    }];
+    lines.extend(memory.boots.iter().filter(|boot| boot.on_hosts_percent < 100).map(|boot| {
+        let BootMemory { image, in_pool_percent: in_pool, on_hosts_percent: on_hosts, .. } = boot;
+        format!(
+            "Of the boot of {image}, {}, the pool has {in_pool}% and each host at least {on_hosts}%.",
+            bytes(boot.bytes)
+        )
+    }));
     let (cached, saved) = (bytes(memory.cached_bytes), bytes(memory.saved_by_deduplication_bytes));
-    format!(
-        "{verdict}\n{}The hosts cache {cached}, and deduplication saves them at least {saved} more.",
-        String::from_iter(boots)
-    )
+    lines.push(format!("The hosts cache {cached}. Without deduplication that would take at least {saved} more."));
+    lines.join("\n")
 }

@@ -66,6 +66,19 @@ pub fn changes(lab: &Lab) -> Result<Value> {
     Ok(json!({ "peers": sum("blockpool_peers_replaced_total"), "homes": sum("blockpool_homes_passed_by_total") }))
 }
 
+/// What `blockpool report` says of the time since then. None if the lab has no hosts, or their build has no report.
+pub fn reported(lab: &Lab, since: std::time::Instant) -> Option<Value> {
+    // The command takes a moment to start.
+    let since = format!("{}ms", since.elapsed().as_millis() + 500);
+    let report: Value = serde_json::from_str(&lab.run(&["report", "--json", "--since", &since]).ok()?).ok()?;
+    Some(json!({
+        "boots": report["boots"],
+        "p99_wait_s": report["wait_s"]["p99"],
+        "median_wait_s": report["wait_s"]["median"],
+        "array_ops": report["saved"]["array_ops"],
+    }))
+}
+
 pub fn nearest_rank(values: &[f64], percent: usize) -> Option<f64> {
     let mut sorted = values.to_vec();
     sorted.sort_by(f64::total_cmp);

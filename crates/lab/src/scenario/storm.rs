@@ -18,8 +18,9 @@ use crate::desktops::trace::{OP_BYTES, touched};
 use crate::desktops::{Assignment, Group, Kind, Load};
 
 pub(super) fn storm(rig: &Rig) -> Result<Findings> {
-    let (seen, ()) = start::play_storm(rig, Vec::new(), |_| Ok(()))?;
-    Ok(findings(&seen, rig.setup, Drained::Fully).with("changes", figures::changes(rig.lab)?))
+    let (seen, began) = start::play_storm(rig, Vec::new(), Ok)?;
+    let findings = findings(&seen, rig.setup, Drained::Fully).with("changes", figures::changes(rig.lab)?);
+    Ok(findings.with("reported", figures::reported(rig.lab, began).unwrap_or_default()))
 }
 
 /// What must have happened to all writes within a storm's limit.

@@ -55,6 +55,7 @@ mod reference;
 mod releasing;
 mod reopening;
 mod repeating;
+mod report;
 mod resetting;
 mod resizing;
 mod revocation;

@@ -1,13 +1,19 @@
 //! The page's charts. Only their columns are SVG, so they stretch to any width while their labels keep their size.
 
 use crate::cli::figures::{count, moment, time};
+use crate::cli::print;
 use blockpool_admin::{Percentiles, Timeline};
+use blockpool_figures::{Span, UnixMillis};
 use std::ops::Range;
 
 /// Each is then two pixels wide on a phone.
-const MOST_COLUMNS: usize = 144;
+const MOST_COLUMNS: usize = 150;
+const MOST_TICKS: usize = 5;
+const ROUND_SECONDS: [u64; 17] =
+    [10, 20, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10_800, 21_600, 43_200, 86_400, 172_800, 604_800];
 const FEWEST_STEPS: usize = 12;
 const HOUR_MILLIS: u64 = 3_600_000;
+const DAY_MILLIS: u64 = 24 * HOUR_MILLIS;
 /// In a longer time, a storm is only a few columns, so its hour gets charts of its own.
 const HOURS_WITHOUT_ZOOM: usize = 3;
 
@@ -43,56 +49,90 @@ fn busiest(waits: &[Vec<f64>], steps: usize) -> Range<usize> {
     start..start + steps
 }
 
-fn section(title: &str, timeline: &Timeline, waits: &[Vec<f64>], steps: Range<usize>) -> String {
-    let width = steps.len().div_ceil(MOST_COLUMNS);
-    let peaks = |ops: &[u64]| {
-        ops[steps.clone()]
-            .chunks(width)
-            .map(|ops| timeline.per_second(ops.iter().copied().max().unwrap_or(0)))
-            .collect()
-    };
-    let columns = Vec::from_iter(waits[steps.clone()].chunks(width).map(<[_]>::concat));
-    let boots = columns.iter().map(|waits| waits.len() as f64).collect();
-    let percentiles = columns.iter().cloned().map(Percentiles::of);
-    let (longest, median) = percentiles.map(|it| (it.longest.unwrap_or(0.0), it.median.unwrap_or(0.0))).unzip();
-    let times = Vec::from_iter((0..=columns.len()).map(|it| moment(timeline.span.start_of(steps.start + it * width))));
-    let each = crate::cli::print::seconds((width as u64 * timeline.span.step_millis) as f64 / 1e3);
-    let whole = |value: f64| count(value.round() as u64);
-    let ops = [("asked for by guests", peaks(&timeline.guest_ops)), ("sent to the array", peaks(&timeline.array_ops))];
-    let charts = [
-        chart(&format!("Boots begun in each {each}"), &[("boots", boots)], &times, whole, 2.0),
-        chart("Their storage wait", &[("longest", longest), ("median", median)], &times, time, 0.002),
-        chart("Ops a second, at their peak", &ops, &times, whole, 2.0),
-    ];
-    format!("<section><h2>{title}</h2>{}</section>\n", charts.concat())
+/// The shortest round time, in milliseconds, that cuts these steps into no more than so many parts.
+fn round_time(span: &Span, steps: &Range<usize>, most_parts: usize) -> u64 {
+    let least = (steps.len() as u64 * span.step_millis).div_ceil(most_parts as u64);
+    let mut times = ROUND_SECONDS.iter().map(|seconds| seconds * 1000);
+    times.find(|time| *time >= least && time.is_multiple_of(span.step_millis)).unwrap_or(least)
 }
 
-/// The last series is drawn in front, in the strong colour. `times` has each column's start, and the last one's end.
-fn chart(title: &str, series: &[Series], times: &[String], label: fn(f64) -> String, least_top: f64) -> String {
+fn section(title: &str, timeline: &Timeline, waits: &[Vec<f64>], steps: Range<usize>) -> String {
+    let span = &timeline.span;
+    let (width, tick) = (round_time(span, &steps, MOST_COLUMNS), round_time(span, &steps, MOST_TICKS));
+    let steps = Vec::from_iter(steps);
+    let columns = Vec::from_iter(steps.chunk_by(|a, b| span.start_of(*a) / width == span.start_of(*b) / width));
+    let axis = Axis { start: span.start_of(steps[0]) / width * width, width, tick, columns: columns.len() as u64 };
+    let peaks = |ops: &[u64]| {
+        columns.iter().map(|steps| timeline.per_second(steps.iter().map(|it| ops[*it]).max().unwrap_or(0))).collect()
+    };
+    let waits = columns.iter().map(|steps| Vec::from_iter(steps.iter().flat_map(|it| &waits[*it]).copied()));
+    let boots = waits.clone().map(|waits| waits.len() as f64).collect();
+    let percentiles = waits.map(Percentiles::of);
+    let (longest, median) = percentiles.map(|it| (it.longest.unwrap_or(0.0), it.median.unwrap_or(0.0))).unzip();
+    let (each, whole) = (print::seconds(width as f64 / 1e3), |value: f64| count(value.round() as u64));
+    let ops = [("asked for by guests", peaks(&timeline.guest_ops)), ("sent to the array", peaks(&timeline.array_ops))];
+    let charts = [
+        chart(&format!("Boots begun in each {each}"), &[("boots", boots)], &axis, whole, 2.0),
+        chart("Their storage wait", &[("longest", longest), ("median", median)], &axis, time, 0.002),
+        chart("Ops a second, at their peak", &ops, &axis, whole, 2.0),
+    ];
+    format!("<section><h2>{title} <small>from {}</small></h2>{}</section>\n", moment(axis.start), charts.concat())
+}
+
+/// The time below a chart. All but `columns` are milliseconds.
+struct Axis {
+    start: UnixMillis,
+    width: u64,
+    tick: u64,
+    columns: u64,
+}
+
+impl Axis {
+    fn labels(&self) -> String {
+        // The part of `2027-01-11 07:30:00` that tells one tick from the next.
+        let part = match self.tick {
+            ..60_000 => 11..19,
+            60_000..DAY_MILLIS => 11..16,
+            _ => 5..10,
+        };
+        let length = self.columns * self.width;
+        let ticks = (self.start.next_multiple_of(self.tick)..self.start + length).step_by(self.tick as usize);
+        let label = |time| {
+            let percent = 100.0 * (time - self.start) as f64 / length as f64;
+            format!(r#"<span style="left:{percent:.1}%">{}</span>"#, &moment(time)[part.clone()])
+        };
+        ticks.map(label).collect()
+    }
+}
+
+/// The last series has the strong colour. In each column the lower value is drawn in front.
+fn chart(title: &str, series: &[Series], axis: &Axis, label: fn(f64) -> String, least_top: f64) -> String {
     let top = round_up(series.iter().flat_map(|(_, values)| values).copied().fold(least_top, f64::max));
-    let class = |place: usize| if place + 1 == series.len() { "front" } else { "back" };
-    let (mut legend, mut columns) = (String::new(), String::new());
+    let (mut legend, mut bars) = (String::new(), Vec::new());
     for (place, (name, values)) in series.iter().enumerate() {
+        let class = if place + 1 == series.len() { "strong" } else { "pale" };
         if series.len() > 1 {
-            legend += &format!(r#" <span class="key"><i class="{}"></i>{name}</span>"#, class(place));
+            legend += &format!(r#" <span class="key"><i class="{class}"></i>{name}</span>"#);
         }
-        for (x, value) in values.iter().enumerate().filter(|(_, value)| **value > 0.0) {
-            let (height, hint) = ((100.0 * value / top).max(0.7), format!("{}, {name}: {}", times[x], label(*value)));
+        for (x, value) in (0..).zip(values).filter(|(_, value)| **value > 0.0) {
+            let hint = format!("{}, {name}: {}", moment(axis.start + x * axis.width), label(*value));
+            let height = (100.0 * value / top).max(0.7);
             let shape = format!(r#"x="{x}.06" width=".88" y="{:.1}" height="{height:.1}""#, 100.0 - height);
-            columns += &format!(r#"<rect class="{}" {shape}><title>{hint}</title></rect>"#, class(place));
+            bars.push((height, format!(r#"<rect class="{class}" {shape}><title>{hint}</title></rect>"#)));
         }
     }
+    bars.sort_by(|a, b| b.0.total_cmp(&a.0));
     format!(
         r#"<figure><figcaption><b>{title}</b>{legend}</figcaption>
 <div class="y"><span>{}</span><span>{}</span><span>0</span></div>
-<svg role="img" aria-label="{title}" viewBox="0 0 {} 100" preserveAspectRatio="none">{columns}</svg>
-<div class="x"><span>{}</span><span>{}</span></div></figure>
+<svg role="img" aria-label="{title}" viewBox="0 0 {} 100" preserveAspectRatio="none">{}</svg>
+<div class="x">{}</div></figure>
 "#,
         label(top),
         label(top / 2.0),
-        times.len() - 1,
-        times[0],
-        times[times.len() - 1]
+        axis.columns,
+        String::from_iter(bars.into_iter().map(|(_, bar)| bar)),
+        axis.labels()
     )
 }
 

@@ -2,11 +2,12 @@
 
 use super::{charts, wording};
 use crate::cli::figures::{count, time_or_dash};
+use crate::cli::print::percent;
 use blockpool_admin::Report;
 use quick_xml::escape::escape;
 
 pub fn of(report: &Report) -> String {
-    let saved = report.saved.ops_percent.map_or("-".into(), |percent| format!("{:.0}%", percent.max(0.0).floor()));
+    let saved = percent(report.saved.ops_percent.map(|percent| percent.max(0.0)));
     let tiles = [
         ("Boots", count(report.boots as u64)),
         ("Median wait", time_or_dash(report.wait_s.median)),

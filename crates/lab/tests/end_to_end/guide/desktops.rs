@@ -1,4 +1,4 @@
-//! From a golden image to desktops under libvirt, a patch and a rollback. The set has fewer desktops than the page's.
+//! From a golden image to desktops under libvirt, a patch, a rollback and the report. The set has fewer desktops than the page's.
 
 use super::page::Procedure;
 use super::site::{ANY, HOSTS, Site};
@@ -58,6 +58,11 @@ pub fn a_set_is_made_patched_and_rolled_back(guide: &Procedure) {
     site.assert_holds(ANY, "sales-0003", &new);
 
     assert!(site.run(guide.next("rollback")).contains("sales goes to win11: 5 now, 1 at shutdown"));
+    site.sh("hv1", "blockpool disk run sales-0001 -- qemu-io -f raw -c 'read 0 1M' {}");
+    let report = site.run(guide.next("report --since"));
+    assert!(report.contains("sales-0001") && report.contains("sales-0003") && report.contains("p99"), "{report}");
+    assert!(fs::read_to_string(site.home("hv1").join("morning.html")).unwrap().contains("<td>sales-0001</td>"));
+    assert!(site.run(guide.next("disk show")).contains("Its last boot"));
     site.run(guide.next("250").with("250", "8"));
     site.run(guide.next("virsh shutdown"));
     ["sales-0001", "sales-0003", "sales-0008"].iter().for_each(|disk| site.assert_holds(ANY, disk, &old));

@@ -64,7 +64,7 @@ procedures! {
     running_vms::desktops_are_reset_and_a_disk_grows: DISKS, ["Resetting desktops", "Growing a disk"];
     desktops::a_set_is_made_patched_and_rolled_back: DESKTOPS, [
         "1. Import the image, and rehearse it", "2. Make the desktops", "3. Define their VMs", "4. Patch", "5. Roll back",
-        "6. Grow, shrink and delete",
+        "6. See how the morning went", "7. Grow, shrink and delete",
     ];
     running_vms::disks_are_deleted_and_their_neighbours_spared: DISKS, ["Deleting disks"];
     running_vms::files_are_adopted_backed_up_and_released: DISKS, [

@@ -1,0 +1,98 @@
+//! `blockpool report` and `disk show` agree with what guests have done and waited for.
+
+use crate::harness::{Cluster, MIB, assert_same, random_bytes, wait_until};
+use blockpool_lab::cluster::{Backend, Node};
+use serde_json::Value;
+use std::time::{Duration, Instant};
+
+const ARRAY_LATENCY: Duration = Duration::from_millis(50);
+
+fn json(cluster: &Cluster, words: &str) -> Value {
+    serde_json::from_str(&cluster.ok(&format!("{words} --json"))).unwrap()
+}
+
+/// What the disk has lately read from its own host, from others, and from the array.
+fn sources(cluster: &Cluster, disk: &str) -> [usize; 3] {
+    let read_from = json(cluster, &format!("disk show {disk}"))["recent"]["read_from"].take();
+    ["same_host", "other_hosts", "array"].map(|it| read_from[format!("{it}_bytes")].as_u64().unwrap() as usize)
+}
+
+#[test]
+fn boots_are_measured_and_outlive_their_daemons() {
+    let (cluster, content) = (Cluster::with(|spec| spec.array.latency = ARRAY_LATENCY), random_bytes(1, 32 * MIB));
+    cluster.import("golden", &content);
+    cluster.ok("disk clone cold warm --from golden");
+    assert_eq!(json(&cluster, "report")["boots"], 0);
+
+    // It reads backwards, which no guess foresees.
+    let boot = |host, disk| {
+        let mut guest = cluster.start_guest(host, disk);
+        for offset in (0..16).rev().map(|step| 2 * step * MIB) {
+            assert_same("a read", &guest.read(offset, MIB / 2), &content[offset..][..MIB / 2]);
+        }
+        guest
+    };
+    let (began, mut guest) = (Instant::now(), boot(0, "cold"));
+    let (shown, latency) = (json(&cluster, "disk show cold"), ARRAY_LATENCY.as_secs_f64());
+    let (recent, waited) = (&shown["recent"], shown["last_boot"]["wait_s"].as_f64().unwrap());
+    let for_array = recent["waited_for_s"]["array"].as_f64().unwrap();
+    assert!(8.0 * latency < for_array && for_array < waited && waited < began.elapsed().as_secs_f64(), "{shown:#}");
+    assert!(recent["reads"]["median_s"].as_f64().unwrap() > 0.85 * latency, "{shown:#}");
+    assert_eq!([&shown["image"], &recent["host"]], ["golden", "host-0"]);
+    let [same_host, other_hosts, array] = sources(&cluster, "cold");
+    assert!(same_host + other_hosts + array == 8 * MIB && array > 4 * MIB, "{shown:#}");
+
+    // Every hit counts, in the image and in the disk's own blocks.
+    guest.write(MIB, &random_bytes(2, MIB));
+    cluster.ok("drain cold");
+    (0..10).for_each(|_| [(0, MIB / 2), (MIB, MIB)].into_iter().for_each(|(at, length)| _ = guest.read(at, length)));
+    assert_eq!(sources(&cluster, "cold"), [same_host + 15 * MIB, other_hosts, array]);
+    assert!(cluster.ok("disk show cold").contains("reads from the array"));
+    cluster.stop_guest(guest, "cold");
+    let _guest = boot(1, "warm");
+    let [same_host, other_hosts, array] = sources(&cluster, "warm");
+    assert!(same_host + other_hosts + array == 8 * MIB && other_hosts > 0, "{same_host} {other_hosts} {array}");
+
+    let report = json(&cluster, "report --since 1h");
+    assert_eq!([&report["boots"], &report["boots_under_way"]], [2, 1], "{report:#}");
+    assert_eq!(report["wait_s"]["p99"], report["slowest"][0]["wait_s"]);
+    assert_eq!(report["saved"]["guest_ops"], 2 * 128 + 16 + 240);
+    assert!(report["saved"]["array_ops"].as_u64() >= Some(128 + 16) && report["array_peak"].is_object(), "{report:#}");
+
+    cluster.terminate(Node::Host(0)).unwrap();
+    let partial = json(&cluster, "report");
+    assert!(partial["boots"] == 1 && partial["missing_hosts"]["host-0"].is_string(), "{partial:#}");
+    cluster.start(Node::Host(0)).unwrap();
+    cluster.kill(Node::Host(1)).unwrap();
+    cluster.restart(Node::Host(1)).unwrap();
+    wait_until("every host gives its figures", || json(&cluster, "report")["hosts"] == 3);
+    cluster.connect(1, &cluster.attached_export("warm")).read(0, 4096);
+    let page = cluster.path("report.html");
+    let later = json(&cluster, &format!("report --html {page}"));
+    assert_eq!([&later["boots"], &later["boots_cut_short"]], [2, 1], "{later:#}");
+    assert_eq!(later["wait_s"], report["wait_s"]);
+    assert!(std::fs::read_to_string(page).unwrap().contains("<td>cold</td>"));
+    assert!(cluster.fails("report --since 31d").contains("30d") && cluster.fails("disk show golden").contains("image"));
+}
+
+#[test]
+fn df_says_which_hosts_have_no_room_for_the_boots() {
+    const READS: usize = 1280;
+    const STRIDE_BYTES: usize = 64 << 10;
+    let cluster = Cluster::with(|spec| (spec.backend, spec.memory_bytes) = (Backend::Files, 64 << 20));
+    let boot = |image: &str, seed, read_bytes| {
+        cluster.import(image, &random_bytes(seed, READS * STRIDE_BYTES));
+        let mut client = cluster.connect(0, image);
+        (0..READS).for_each(|step| _ = client.read(step * 337 % READS * STRIDE_BYTES, read_bytes));
+    };
+    boot("small", 1, 4096);
+    wait_until("every host has the small boot", || {
+        let memory = json(&cluster, "df")["memory"].take();
+        let has_it = |host: &Value| host["boot_bytes"] == READS * 4096;
+        memory["holds_all_boots"] == true && memory["hosts"].as_array().unwrap().iter().all(has_it)
+    });
+    boot("large", 2, STRIDE_BYTES);
+    wait_until("no host has room for the large boot", || {
+        cluster.ok("df").contains("fit in the memory of 3 of 3 hosts")
+    });
+}
