@@ -18,10 +18,11 @@ fn now() -> Time {
 #[divan::bench(args = [1, 16])]
 fn hits(bencher: Bencher, depth: usize) {
     let (mut tap, arrived) = (Meter::new(now).tap(true), now());
+    let answered = arrived + Duration::from_micros(2);
     bencher.bench_local(|| {
         for _ in 0..depth {
             tap.arrive(black_box(arrived));
-            tap.answer(black_box(Op::Read), black_box(4096), black_box(arrived), black_box(arrived));
+            tap.answer(black_box(Op::Read), black_box(4096), black_box(arrived), black_box(answered));
         }
         tap.note_sent();
     });

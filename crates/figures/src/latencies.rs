@@ -1,18 +1,17 @@
 //! A histogram of latencies, with four buckets for each power of two. A percentile is right to within 13%.
 
 use serde::{Deserialize, Serialize};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 /// The last one begins at about a minute, and has no end.
 const BUCKETS: usize = 100;
 
-/// Its counts wrap, so only the difference of two readings means anything.
-pub(crate) struct Histogram([AtomicU32; BUCKETS]);
+pub(crate) struct Histogram([AtomicU64; BUCKETS]);
 
 impl Default for Histogram {
     fn default() -> Histogram {
-        Histogram([const { AtomicU32::new(0) }; BUCKETS])
+        Histogram([const { AtomicU64::new(0) }; BUCKETS])
     }
 }
 
@@ -23,6 +22,10 @@ impl Histogram {
         self.0[(4 * shift as usize + (micros >> shift) as usize).min(BUCKETS - 1)].fetch_add(1, Relaxed);
     }
 
+    pub fn count(&self) -> u64 {
+        self.0.iter().map(|count| count.load(Relaxed)).sum()
+    }
+
     pub fn read(&self) -> Latencies {
         let used = self.0.iter().rposition(|count| count.load(Relaxed) > 0).map_or(0, |last| last + 1);
         Latencies(self.0[..used].iter().map(|count| count.load(Relaxed)).collect())
@@ -30,15 +33,15 @@ impl Histogram {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Latencies(Vec<u32>);
+pub struct Latencies(Vec<u64>);
 
 impl Latencies {
     /// The latency that this share of the requests did not exceed. None if there were none.
     pub fn percentile(&self, share: f64) -> Option<Duration> {
-        let counts = || self.0.iter().take(BUCKETS).map(|count| u64::from(*count));
-        let (rank, mut seen) = ((counts().sum::<u64>() as f64 * share).ceil().max(1.0) as u64, 0);
+        let counts = || self.0.iter().take(BUCKETS).copied();
+        let (rank, mut seen) = ((counts().fold(0, u64::saturating_add) as f64 * share).ceil().max(1.0) as u64, 0);
         let bucket = counts().position(|count| {
-            seen += count;
+            seen = count.saturating_add(seen);
             seen >= rank
         })?;
         Some(Duration::from_nanos((start_micros(bucket) + start_micros(bucket + 1)) * 500))
@@ -46,7 +49,7 @@ impl Latencies {
 
     pub(crate) fn since(&self, earlier: &Latencies) -> Latencies {
         let before = earlier.0.iter().copied().chain(std::iter::repeat(0));
-        Latencies(self.0.iter().zip(before).map(|(now, before)| now.wrapping_sub(before)).collect())
+        Latencies(self.0.iter().zip(before).map(|(now, before)| now.saturating_sub(before)).collect())
     }
 }
 

@@ -61,13 +61,14 @@ pub struct Meter {
     last_write_nanos: AtomicU64,
     writers: AtomicUsize,
     causes: [CauseCounters; Cause::ALL.len()],
+    /// These count the reads and writes too, which saves each an addition.
     read_latencies: Histogram,
     write_latencies: Histogram,
+    flushes: AtomicU64,
 }
 
 #[derive(Default)]
 struct Counters {
-    requests: AtomicU64,
     bytes: AtomicU64,
     micros: AtomicU64,
 }
@@ -84,7 +85,7 @@ impl Meter {
     /// All times that it is given must be of this clock.
     pub fn new(clock: fn() -> Time) -> Arc<Meter> {
         let (stopwatch, read, write, flush, errors, further_ops, padding_bytes, last_write_nanos) = Default::default();
-        let (writers, causes, read_latencies, write_latencies) = Default::default();
+        let (writers, causes, read_latencies, write_latencies, flushes) = Default::default();
         Arc::new(Meter {
             clock,
             made: clock(),
@@ -100,6 +101,7 @@ impl Meter {
             causes,
             read_latencies,
             write_latencies,
+            flushes,
         })
     }
 
@@ -129,17 +131,22 @@ impl Meter {
     }
 
     pub fn traffic(&self) -> Traffic {
-        let [read, write, flush] = [&self.read, &self.write, &self.flush].map(|it| Tally {
-            requests: it.requests.load(Relaxed),
+        let tally = |it: &Counters, requests| Tally {
+            requests,
             bytes: it.bytes.load(Relaxed),
             micros: it.micros.load(Relaxed),
-        });
-        Traffic { read, write, flush, errors: self.errors.load(Relaxed) }
+        };
+        Traffic {
+            read: tally(&self.read, self.read_latencies.count()),
+            write: tally(&self.write, self.write_latencies.count()),
+            flush: tally(&self.flush, self.flushes.load(Relaxed)),
+            errors: self.errors.load(Relaxed),
+        }
     }
 
     /// What its reads and writes would have cost an array with no cache in front of it.
     pub fn ops(&self) -> u64 {
-        [&self.read.requests, &self.write.requests, &self.further_ops].iter().map(|it| it.load(Relaxed)).sum()
+        self.read_latencies.count() + self.write_latencies.count() + self.further_ops.load(Relaxed)
     }
 
     /// Since it was made. It serves as the earlier one of two readings.
@@ -182,10 +189,14 @@ impl Meter {
             Op::Flush => (&self.flush, None),
             Op::Other => return,
         };
-        counters.requests.fetch_add(1, Relaxed);
+        match latencies {
+            Some(latencies) => latencies.add(micros),
+            None => _ = self.flushes.fetch_add(1, Relaxed),
+        }
         counters.bytes.fetch_add(bytes, Relaxed);
-        counters.micros.fetch_add(micros, Relaxed);
-        latencies.inspect(|latencies| latencies.add(micros));
+        if micros > 0 {
+            counters.micros.fetch_add(micros, Relaxed);
+        }
         if bytes > OP_BYTES {
             self.further_ops.fetch_add(ops_of(bytes) - 1, Relaxed);
         }
