@@ -75,7 +75,6 @@ pub fn reported(lab: &Lab, since: std::time::Instant) -> Option<Value> {
         "boots": report["boots"],
         "p99_wait_s": report["wait_s"]["p99"],
         "median_wait_s": report["wait_s"]["median"],
-        "array_ops": report["saved"]["array_ops"],
     }))
 }
 
