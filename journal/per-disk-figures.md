@@ -11,7 +11,7 @@ Hosts counted requests only in all, and hit rates only since their start. So nob
 A histogram for each disk would be 66 series, or 264,000 for 4,000 desktops. Sums and counts are 11, or 44,000, and give the mean. The host's own histogram has the tail.
 A host shows at most 128 disks. They are chosen by their requests in all and not lately, so that series don't come and go.
 
-There is no hit rate for each disk, since the pool doesn't count its sources by disk. A disk's mean latency shows its misses.
+[The morning's report](morning-report.md) has since given each disk percentiles and sources, though not as metrics. At first there was no hit rate for each disk, since the pool doesn't count its sources by disk. A disk's mean latency shows its misses.
 
 For recent hit rates a host notes three counters every 10 s, and keeps five minutes of them. A decaying average would need less, but its period can't be stated.
 `top` takes two readings, and divides by the difference of each host's own uptime, so a slow answer doesn't distort a rate.
