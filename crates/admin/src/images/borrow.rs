@@ -70,7 +70,7 @@ impl Operator {
         }
         let mut steps = Vec::new();
         if let Some(Lender { image: lender, trace, .. }) = self.choose_lender(image, lenders).await? {
-            let keys = self.keys_at(&lender, trace.iter().flat_map(|step| step.range()).collect()).await?;
+            let keys = self.keys_at(&lender, boot_trace::blocks_to_follow(&trace)).await?;
             let places = self.places_of(image, keys.values().copied()).await?;
             steps = boot_trace::translate(&trace, &keys, &places);
         }

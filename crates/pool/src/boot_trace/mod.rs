@@ -15,4 +15,4 @@ pub use merge::merge;
 pub use recognise::{LEAST_BOOT_BYTES, is_boot, is_kept_resident, is_probe};
 pub(crate) use step::by_page;
 pub use step::{BOOTS, Boot, MAX_STEPS, Step};
-pub use translate::{Places, translate};
+pub use translate::{Places, blocks_to_follow, translate};

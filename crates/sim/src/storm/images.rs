@@ -59,7 +59,7 @@ impl GoldenImage {
         if trace.is_empty() || self.record.index.is_none() {
             return;
         }
-        let addresses = trace.iter().flat_map(|step| step.range());
+        let addresses = boot_trace::blocks_to_follow(&trace).into_iter();
         let keys: Map<_, _> = addresses.filter_map(|addr| Some((addr, lender.key_at(addr)?))).collect();
         let mut places = Places::of(keys.values().copied());
         for addr in BTreeSet::from_iter(&self.pages).into_iter().flat_map(|page| page * ENTRIES..(page + 1) * ENTRIES) {
