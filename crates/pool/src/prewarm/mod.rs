@@ -83,6 +83,11 @@ impl Prewarmer {
         self.boots.quiet.put_off(now, AFTER_MISS);
     }
 
+    /// This host is loading its part of a boot for the operator, and that goes first.
+    pub fn note_preloading(&mut self, now: Time) {
+        self.boots.quiet.hold(now + AFTER_MISS);
+    }
+
     /// A disk here needs the array.
     pub fn stand_aside(&mut self, now: Time) {
         self.boots.quiet.put_off(now, AFTER_DISKS_REQUEST);

@@ -32,6 +32,11 @@ impl Quiet {
         self.put_off_until = (self.put_off_until.max(now) + by).min(now + MOST_PUT_OFF);
     }
 
+    /// Unlike [`Quiet::put_off`], this doesn't add up.
+    pub fn hold(&mut self, until: Time) {
+        self.put_off_until = self.put_off_until.max(until);
+    }
+
     /// This guest has got further along a trace, and more is to come.
     pub fn await_boot(&mut self, now: Time, reader: u64) {
         self.boots_until = now + BOOT_PAUSE;

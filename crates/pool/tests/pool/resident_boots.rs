@@ -104,6 +104,14 @@ fn a_new_version_with_a_borrowed_trace_moves_no_content_that_the_hosts_have() {
 }
 
 #[test]
+fn hosts_pull_a_boot_as_soon_as_the_homes_have_loaded_it_for_the_operator() {
+    let (mut cluster, boot) = with_two_boots(1 << 14);
+    cluster.bed.call(2, |pool, now| pool.warm(now, &image(2)));
+    cluster.bed.run_for(SECOND);
+    cluster.assert_on_all_hosts(2, &boot);
+}
+
+#[test]
 fn a_trace_that_was_borrowed_from_other_content_or_forged_spoils_no_read() {
     let (mut cluster, boot) = (Cluster::without_prewarming(HOSTS, 1 << 14), boot_from(0));
     cluster.save_trace(0, &boot);
