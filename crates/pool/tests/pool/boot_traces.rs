@@ -86,12 +86,12 @@ fn the_reads_that_a_desktop_makes_later_than_the_trace_has_them_are_fetched_too(
     assert!(waits < 30, "{waits}");
 }
 
-#[test]
-fn on_a_full_array_most_pages_that_the_trace_lacks_are_waited_for_only_once() {
+/// Of 40 later reads in pages that the trace lacks, how many have to wait.
+fn waits_in_holes(op_time: Duration) -> usize {
     let (mut cluster, pages) = (cluster(), order(0));
     cluster.boot_and_rest(0, &pages);
     cluster.restart();
-    cluster.bed.array.op_time = Duration::from_micros(300);
+    cluster.bed.array.op_time = op_time;
     cluster.boot(1, 1, &pages[..200]);
     // After each twenty steps the desktop strays into a page, and comes back for two more parts of it.
     let mut waits = 0;
@@ -100,7 +100,13 @@ fn on_a_full_array_most_pages_that_the_trace_lacks_are_waited_for_only_once() {
         cluster.boot(1, 1, steps);
         waits += cluster.boot(1, 1, &[stray + 48, stray + 112]);
     }
-    assert!(waits < 20, "{waits} of 40");
+    waits
+}
+
+#[test]
+fn a_page_that_the_trace_lacks_is_read_whole_unless_the_array_is_far_too_slow() {
+    let [busy, overloaded] = [300, 5000].map(|micros| waits_in_holes(Duration::from_micros(micros)));
+    assert!(busy < 20 && overloaded > 35, "{busy}, {overloaded}");
 }
 
 #[test]
