@@ -63,6 +63,15 @@ fn desktops_boot_at_once_through_qemu_and_the_rival_leaves_the_hosts_idle() {
 }
 
 #[test]
+fn desktops_boot_through_vhost_user_on_one_host_and_in_a_storm() {
+    for scenario in ["warm-boots", "storm-small"] {
+        let report = run(&format!("{scenario} --desktops 6 --through vhost-user"));
+        assert_eq!((report.figure("desktops/count"), report.figure("desktops/errors")), (Some(6.0), Some(0.0)));
+        assert!(report.figure("desktops/writes") > Some(0.0));
+    }
+}
+
+#[test]
 fn no_write_is_quicker_than_a_delayed_link_and_the_parts_of_the_wait_add_up() {
     if !Ability::Namespaces.is_here_or_skip() {
         return;

@@ -102,7 +102,7 @@ impl Operator {
         };
         let export_for = |token: Token| format!("{disk}@{}", options.name.clone().unwrap_or(token.to_string()));
         let offer = async |token| match options.vhost_user {
-            true => self.vhost_socket(&export_for(token), &options.host).await.map(Some),
+            true => self.offer_vhost(&export_for(token), &options.host, host.address).await.map(Some),
             false => Ok(None),
         };
         let (token, vhost_user_socket) = loop {
@@ -155,16 +155,18 @@ impl Operator {
             }
         };
         // Its VM then finds the name even if etcd fails first. Otherwise the host asks etcd, so a failure costs nothing.
-        self.announce(host.address, record).await;
-        // The host removes a socket whose attachment has not come within a minute.
-        _ = offer(token).await;
+        // The host may also have removed the socket, if the attach has taken over a minute.
+        _ = tokio::join!(self.announce(host.address, record), offer(token));
         let uri = Uri { address: Address::Unix(socket.into()), export: export_for(token) }.to_string();
         Ok(Attached { uri, token, export: format!("{disk}@{token}"), host: host.name, vhost_user_socket })
     }
 
     /// Has the host offer an attachment or a pinned name over vhost-user, and gives the socket's path.
     pub async fn vhost_socket(&self, export: &str, host: &str) -> Result<String> {
-        let address = self.host(host).await?.address;
+        self.offer_vhost(export, host, self.host(host).await?.address).await
+    }
+
+    async fn offer_vhost(&self, export: &str, host: &str, address: SocketAddr) -> Result<String> {
         let offer = async {
             let client = self.contacts.client(address).await.map_err(anyhow::Error::msg)?;
             anyhow::Ok(client.offer_vhost(export).await?.to_string_lossy().into_owned())

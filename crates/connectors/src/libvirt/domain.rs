@@ -292,6 +292,31 @@ mod tests {
     }
 
     #[test]
+    fn a_vhost_user_disk_is_known_by_its_sockets_path() {
+        let disk = |path| {
+            format!(
+                "<disk type='vhostuser'><source path='{path}'><reconnect timeout='1'/></source><target dev='vda'/></disk>"
+            )
+        };
+        let [ours, others] = ["/run/nbd.sock.vhost/vm1@x", "/run/spdk/vm1@x"].map(disk);
+        let xml = format!(
+            "<domain><uuid>11111111-2222-3333-4444-555555555555</uuid>
+             <memoryBacking><source type='memfd'/></memoryBacking><devices>{ours}{others}</devices></domain>"
+        );
+        let expected = Source {
+            socket: "/run/nbd.sock".into(),
+            disk: "vm1".into(),
+            access: Access::Named("x".into()),
+            layer: Layer::Raw,
+            target: Some("vda".into()),
+            reconnects: true,
+            is_vhost_user: true,
+        };
+        let domain = Domain::parse(&xml).unwrap();
+        assert_eq!((domain.sources, domain.has_mappable_memory), (vec![expected], true));
+    }
+
+    #[test]
     fn a_uuid_cannot_lead_out_of_a_folder() {
         for text in ["", "../../../-2222-3333-4444-555555555555", "../../..-2222-3333-4444-555555555555"] {
             assert!(text.parse::<Uuid>().is_err(), "{text}");
