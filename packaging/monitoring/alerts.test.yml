@@ -66,11 +66,11 @@ tests:
                 `blockpool disk handover vm1 --to 00c0ffee00c0ffee`. Otherwise end the destination and run
                 `blockpool disk detach vm1 00c0ffee00c0ffee`.
 
-  # Two cells report c. The daemon of d only restarts.
+  # Two cells report their shares of c. The daemon of d only restarts.
   - interval: 1m
     input_series:
-      - {series: 'blockpool_stranded_attachments{job="blockpool", instance="a", attached_host="c"}', values: 3x5}
-      - {series: 'blockpool_stranded_attachments{job="blockpool", instance="b", attached_host="c"}', values: 3x5}
+      - {series: 'blockpool_stranded_attachments{job="blockpool", instance="a", attached_host="c"}', values: 1x5}
+      - {series: 'blockpool_stranded_attachments{job="blockpool", instance="b", attached_host="c"}', values: 2x5}
       - {series: 'blockpool_stranded_attachments{job="blockpool", instance="a", attached_host="d"}', values: 5 stale}
     alert_rule_test:
       - {alertname: BlockpoolAttachedHostGone, eval_time: 1m, exp_alerts: []}

@@ -90,7 +90,7 @@ groups:
           summary: "{{ $labels.instance }} doesn't answer"
 
       - alert: BlockpoolAttachedHostGone
-        expr: max by (job, attached_host) (blockpool_stranded_attachments) > 0
+        expr: sum by (job, attached_host) (blockpool_stranded_attachments) > 0
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -1,7 +1,7 @@
 //! Looks after what no host looks after: disks whose holders have all ended, closed disks whose upkeep is undone (D6),
 //! and the drafts of interrupted commands. The same look counts the attachments whose hosts are gone, for the metrics.
 //!
-//! A look reads etcd's entry of every disk, so only the first member of each cell does it. A disk that needs nothing
+//! The cells share the disks out, and only the first member of each reads etcd's entries of its share. A disk that needs nothing
 //! costs the array nothing. When the array is nearly full, idle disks are also asked to give up their slack.
 
 use super::fence_agent::FenceAgent;
@@ -93,8 +93,8 @@ impl Sweeper {
             sleep(PAUSE).await;
             let roster = members.borrow_and_update().clone();
             let (abandoned, closed) = if self.is_first(&roster) {
-                let Ok((disks, members)) = self.look().await else { continue };
-                let (abandoned, closed) = neglected(disks, &members, roster.cell);
+                let Ok((disks, members)) = self.look(roster.cell).await else { continue };
+                let (abandoned, closed) = neglected(disks, &members);
                 let Ok(closed) = self.without_half_made(closed).await else { continue };
                 (abandoned, closed)
             } else {
@@ -105,7 +105,7 @@ impl Sweeper {
             let work = futures::future::join3(
                 self.tidy(&tidying, abandoned, ABANDONED_AT_ONCE, PAUSE),
                 self.tidy(&tidying, closed, CLOSED_AT_ONCE, Duration::ZERO),
-                self.keep_counting_stranded(),
+                self.keep_counting_stranded(roster.cell),
             );
             tokio::select! {
                 change = members.changed() => if change.is_err() { return },
@@ -114,8 +114,9 @@ impl Sweeper {
         }
     }
 
-    async fn look(&self) -> Result<(Disks, Set<Incarnation>), EtcdError> {
-        let disks = Disks::from_iter(self.etcd.witnesses().await?.into_iter().map(|(disk, entry)| (disk, entry.head)));
+    async fn look(&self, cell: Cell) -> Result<(Disks, Set<Incarnation>), EtcdError> {
+        let disks =
+            Disks::from_iter(self.etcd.witnesses_in(cell).await?.into_iter().map(|(disk, entry)| (disk, entry.head)));
         // The members are read last, so that an owner which has only just joined is among them.
         let members = Set::from_iter(self.etcd.members().await?.iter().map(|live| live.member.id));
         let (live, mut counts) = (Set::from_iter(members.iter().map(|id| id.host)), BTreeMap::<HostId, usize>::new());
@@ -138,11 +139,11 @@ impl Sweeper {
     }
 
     /// Never ends.
-    async fn keep_counting_stranded(&self) {
+    async fn keep_counting_stranded(&self, cell: Cell) {
         loop {
             sleep(COUNT_STRANDED_EVERY).await;
             if !self.stranded.borrow().is_empty() {
-                _ = self.look().await;
+                _ = self.look(cell).await;
             }
         }
     }
@@ -207,10 +208,10 @@ impl Sweeper {
 
     /// Skips those that still have the head with which they were `cleaned`, and those that wait for a fence.
     async fn clean_closed_disks(&self, cell: Cell, cleaned: &mut Map<DiskId, Head>) -> Result<(), EtcdError> {
-        let (mut disks, _) = self.look().await?;
+        let (mut disks, _) = self.look(cell).await?;
         disks.retain(|(disk, head)| {
             let is_idle = head.tenure == Tenure::Closed && head.home_writer.is_none();
-            is_idle && cell.contains(HostId(disk.0 as u32)) && cleaned.get(disk) != Some(head)
+            is_idle && cleaned.get(disk) != Some(head)
         });
         disks.shuffle(&mut rand::rng());
         for (disk, _) in self.without_half_made(disks).await? {
@@ -259,15 +260,14 @@ impl Sweeper {
     }
 }
 
-/// The open disks that have no holder left, and the closed ones that need upkeep. Cells share disks out as they do hosts.
-fn neglected(disks: Disks, members: &Set<Incarnation>, cell: Cell) -> (Disks, Disks) {
+/// The open disks that have no holder left, and the closed ones that need upkeep.
+fn neglected(disks: Disks, members: &Set<Incarnation>) -> (Disks, Disks) {
     let is_neglected = |head: &Head| match head.tenure {
         Tenure::Open { .. } => head.holders().all(|holder| !members.contains(&holder)),
         Tenure::Closed => head.needs_upkeep,
         Tenure::Deleted => false,
     };
-    let ours = disks.into_iter().filter(|(disk, head)| cell.contains(HostId(disk.0 as u32)) && is_neglected(head));
-    ours.partition(|(_, head)| head.tenure != Tenure::Closed)
+    disks.into_iter().filter(|(_, head)| is_neglected(head)).partition(|(_, head)| head.tenure != Tenure::Closed)
 }
 
 #[cfg(test)]
@@ -276,7 +276,7 @@ mod tests {
     use crate::testing::first_head;
 
     #[test]
-    fn each_neglected_disk_falls_to_one_cell_and_no_other_disk_to_any() {
+    fn only_disks_without_a_holder_or_with_upkeep_undone_are_neglected() {
         let [live, ended] = [1, 2].map(|run| Incarnation { host: HostId(1), run });
         let kinds = [
             (Tenure::Open { owner: ended, peers: vec![] }, false),
@@ -287,11 +287,9 @@ mod tests {
         ];
         let heads = kinds.map(|(tenure, needs_upkeep)| Head { tenure, needs_upkeep, ..first_head() });
         let disks = Disks::from_iter((0..100).map(DiskId).zip(heads.into_iter().cycle()));
-        let (abandoned, closed): (Vec<_>, Vec<_>) =
-            Cell::all(2).map(|cell| neglected(disks.clone(), &Set::from_iter([live]), cell)).unzip();
+        let (abandoned, closed) = neglected(disks, &Set::from_iter([live]));
         for (first, found) in [(0, abandoned), (1, closed)] {
-            let mut found = Vec::from_iter(found.concat().into_iter().map(|(disk, _)| disk.0));
-            found.sort();
+            let found = Vec::from_iter(found.into_iter().map(|(disk, _)| disk.0));
             assert_eq!(found, Vec::from_iter((first..100).step_by(5)));
         }
     }

@@ -29,7 +29,7 @@ pub struct SetRow {
 impl Operator {
     /// In alphabetical order.
     pub async fn list_desktops(&self, only: Option<&str>) -> Result<Vec<SetRow>> {
-        let (sets, catalog) = (self.etcd.desktop_sets().await?, self.catalog().await?);
+        let (sets, catalog) = (self.etcd.desktop_sets().await?, self.whole_catalog().await?);
         let meant = sets.iter().filter(|set| only.is_none_or(|name| name == set.name));
         let rows = Vec::from_iter(meant.filter_map(|set| Some(row(&set.name, set.desktops.as_ref()?, &catalog))));
         if let Some(name) = only {

@@ -1,7 +1,8 @@
 //! `desktops push` and `rollback`: the set gets the image, and then each desktop that resets does.
 
 use crate::desktops::list::{SetRow, row};
-use crate::desktops::set::{Catalog, Run, Slot, image_is_gone, overtaken};
+use crate::desktops::set::{Catalog, Run, Slot, image_is_gone};
+use crate::names::places::overtaken;
 use crate::{Force, Operator, Selection, notice};
 use anyhow::{Context, Result, ensure};
 use blockpool_block::Image;
@@ -20,7 +21,7 @@ impl Operator {
         let instead = format!("choose one with `blockpool desktops push {name} --image IMAGE`");
         let previous = before.previous.with_context(|| format!("the set {name} has had no other image; {instead}"))?;
         let gone = || format!("the image that the set {name} had before its last push has been deleted; {instead}");
-        let image = self.image_to_clone(&catalog.image(previous).with_context(gone)?.volume.name).await?;
+        let image = self.image_to_clone(&self.image_with_id(previous).await?.with_context(gone)?.volume.name).await?;
         self.take_to(&set, Desktops { image: previous, ..before }, &image, &catalog, run).await
     }
 
@@ -41,7 +42,7 @@ impl Operator {
         self.save_set(name, Some(set), Some(after)).await?;
         let now = self.follow_image(name).await?;
         ensure!(now.image == after.image, overtaken(name));
-        let SetRow { disks, at_shutdown, kept, behind, .. } = row(name, &now, &self.catalog().await?);
+        let SetRow { disks, at_shutdown, kept, behind, .. } = row(name, &now, &self.catalog(name).await?);
         let (done, all) = (disks.len() - at_shutdown - kept - behind, disks.len());
         let rest =
             if behind > 0 { format!("; {behind} are behind, so see `blockpool desktops list`") } else { "".into() };
@@ -55,7 +56,7 @@ impl Operator {
     pub(super) async fn follow_image(&self, name: &str) -> Result<Desktops> {
         loop {
             let (set, desktops, catalog) = self.existing_set(name).await?;
-            let image = catalog.image(desktops.image).with_context(|| image_is_gone(name))?;
+            let image = self.image_with_id(desktops.image).await?.with_context(|| image_is_gone(name))?;
             let members = catalog.members(name, desktops.count);
             let resetting = members.iter().filter(|slot| !slot.is_persistent(&desktops)).filter_map(Slot::disk);
             let selection = Selection::Desktops { set: name.into(), disks: resetting.cloned().collect() };

@@ -1,13 +1,13 @@
 //! `desktops create`, `resize` and `delete`.
 //!
 //! The count is raised before a disk is made, and lowered after the disks are gone. So an interrupted command leaves no
-//! disk outside its set.
+//! disk outside its set. etcd checks both in the transactions that claim a name and lower the count, so neither do two
+//! commands at once.
 
-use crate::desktops::set::{
-    Catalog, Run, Slot, check_count, check_set_name, disk_name, image_is_gone, no_such_set, overtaken,
-};
+use crate::desktops::set::{Catalog, Run, Slot, check_count, check_set_name, image_is_gone, no_such_set};
 use crate::disks::discard::Guard;
-use crate::{CloneSource, Force, Layout, Operator, first_failure, notice, some_of};
+use crate::names::places::{disk_name, overtaken};
+use crate::{Force, Operator, first_failure, notice, some_of};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::{DiskId, Image};
 use blockpool_cluster::etcd::{Claim, DesktopSet, Desktops, Named, Stage};
@@ -52,7 +52,9 @@ impl Operator {
         let (after, missing) = (Desktops { count, ..before }, missing(name, before.count, count, &catalog)?);
         let surplus = Vec::from_iter(catalog.members(name, before.count).into_iter().filter(|it| it.number > count));
         let gone = || image_is_gone(name);
-        let image = (!missing.is_empty()).then(|| catalog.image(before.image).with_context(gone)).transpose()?;
+        let image =
+            if missing.is_empty() { None } else { Some(self.image_with_id(before.image).await?.with_context(gone)?) };
+        let image = image.as_ref();
         notice(&match image {
             Some(image) if surplus.is_empty() => format!("{name} gets {} on {}", describe(&missing), image.volume),
             Some(image) => {
@@ -66,7 +68,6 @@ impl Operator {
             return Ok(());
         }
         self.delete_slots(&surplus, force).await?;
-        self.ensure_none_above(name, count, before.count).await?;
         let set = self.save_set(name, Some(&old), Some(after)).await?;
         let Some(image) = image else { return Ok(()) };
         self.fill(&set, &after, &missing, image, &catalog).await
@@ -85,7 +86,6 @@ impl Operator {
         }
         if run == Run::Real {
             self.delete_slots(&members, force).await?;
-            self.ensure_none_above(name, 0, old.desktops.map_or(0, |it| it.count)).await?;
             self.save_set(name, Some(&old), None).await?;
         }
         Ok(())
@@ -100,13 +100,6 @@ impl Operator {
         let disks = Vec::from_iter(doomed.iter().filter_map(Slot::disk));
         let guard = self.guard_of(doomed, force).await?;
         self.ensure_may_delete(&disks, &guard).await.context("nothing is deleted")
-    }
-
-    /// Another command may have been making desktops meanwhile, and a lower count would leave those in no set.
-    async fn ensure_none_above(&self, name: &str, count: u32, before: u32) -> Result<()> {
-        let catalog = self.catalog().await?;
-        ensure!(catalog.members(name, before).iter().all(|slot| slot.number <= count), overtaken(name));
-        Ok(())
     }
 
     async fn guard_of(&self, slots: &[Slot<'_>], force: Force) -> Result<Guard<'_>> {
@@ -142,17 +135,14 @@ impl Operator {
         first_failure(join_all(half_made.iter().map(|slot| self.settle_half_made(&slot.name.name))).await)?;
         self.delete_slots(&half_deleted, Force::No).await?;
 
-        let now = self.catalog().await?;
+        let now = self.catalog(&set.name).await?;
         let members = now.members(&set.name, desktops.count);
         let whole = BTreeSet::from_iter(members.iter().filter_map(Slot::disk).map(|disk| &*disk.name));
         let clones = Vec::from_iter(
             missing.iter().filter(|it| !whole.contains(it.as_str())).map(|it| (it, &*image.volume.name)),
         );
         self.ensure_not_overtaken(set).await?;
-        match desktops.is_persistent {
-            true => self.clone_disks(&clones, Layout::Layered, CloneSource::Checked).await?,
-            false => self.clone_with_auto_reset(&clones).await?,
-        }
+        self.clone_into_set(&clones, &set.name, desktops.is_persistent).await?;
         // A push meanwhile has found only the desktops that were whole by then.
         if self.image_of_set(&set.name).await?.is_some_and(|now| now != image.id) {
             let now = self.follow_image(&set.name).await?;

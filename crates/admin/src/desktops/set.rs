@@ -3,11 +3,13 @@
 use crate::Operator;
 use crate::desktops::copies;
 use crate::names::limits::check_name;
+use crate::names::places::{number_of, overtaken};
 use anyhow::{Context, Result, ensure};
 use blockpool_block::{DiskId, DiskRecord, Image, ImageId};
-use blockpool_cluster::etcd::{DesktopSet, Desktops, Name, Named};
+use blockpool_cluster::etcd::{DesktopSet, Desktops, Name, Named, NamesThen};
 use blockpool_disk::{Head, Tenure, Witness};
 use std::collections::{BTreeMap, HashMap};
+use std::ops::RangeInclusive;
 
 /// Leaves room for the rest in the name of a notice on the array.
 const LONGEST_NAME: usize = 100;
@@ -21,7 +23,7 @@ pub enum Run {
     Real,
 }
 
-/// All names and heads, as of one version of a set. The heads may be behind the array's, so they serve only for telling.
+/// The names and heads that a set may have, as of one version of it. The heads may be behind the array's, so they serve only for telling.
 pub(super) struct Catalog {
     names: BTreeMap<String, Name>,
     witnesses: HashMap<DiskId, Witness>,
@@ -35,6 +37,10 @@ pub(super) struct Slot<'a> {
 }
 
 impl Catalog {
+    fn of(names: Vec<Name>, witnesses: HashMap<DiskId, Witness>) -> Catalog {
+        Catalog { names: names.into_iter().map(|name| (name.name.clone(), name)).collect(), witnesses }
+    }
+
     /// In order. Those beyond the set's count are none of its desktops.
     pub fn slots(&self, set: &str) -> Vec<Slot<'_>> {
         let prefix = format!("{set}-");
@@ -83,16 +89,6 @@ impl Slot<'_> {
     }
 }
 
-/// The number's width doesn't depend on the count, so no desktop's name changes when its set grows.
-pub(super) fn disk_name(set: &str, number: u32) -> String {
-    format!("{set}-{number:04}")
-}
-
-fn number_of(set: &str, disk: &str) -> Option<u32> {
-    let number = disk.rsplit_once('-')?.1.parse().ok()?;
-    (number > 0 && disk_name(set, number) == disk).then_some(number)
-}
-
 /// Its desktops' names become VMs' names, so none may look like an option or need quoting in a shell or in XML.
 pub(super) fn check_set_name(name: &str) -> Result<()> {
     ensure!(
@@ -119,15 +115,32 @@ pub(super) fn image_is_gone(name: &str) -> String {
 }
 
 impl Operator {
-    pub(super) async fn catalog(&self) -> Result<Catalog> {
+    pub(super) async fn whole_catalog(&self) -> Result<Catalog> {
         let (names, witnesses) = tokio::try_join!(self.etcd.names(), self.etcd.witnesses())?;
-        Ok(Catalog { names: names.into_iter().map(|name| (name.name.clone(), name)).collect(), witnesses })
+        Ok(Catalog::of(names, witnesses))
+    }
+
+    /// It costs by the size of this set alone, and has no images.
+    pub(super) async fn catalog(&self, set: &str) -> Result<Catalog> {
+        let names = self.etcd.names_from(&format!("{set}-")).await?;
+        let ids = Vec::from_iter(names.iter().map(|name| DiskId(name.named.identity().0)));
+        Ok(Catalog::of(names, self.etcd.witnesses_of(&ids).await?))
+    }
+
+    /// None if it has been deleted, even if another has its name now.
+    pub(super) async fn image_with_id(&self, id: ImageId) -> Result<Option<Image>> {
+        let among = |names: Vec<Name>| Catalog::of(names, HashMap::new()).image(id).cloned();
+        match among(self.etcd.names_among(&self.array.list().await?).await?) {
+            // Only its volume may be missing.
+            None => Ok(among(self.etcd.names().await?)),
+            found => Ok(found),
+        }
     }
 
     /// The set is read before and after the names, so none of those is a later set's of the same name.
     pub(super) async fn set_and_catalog(&self, name: &str) -> Result<(Option<DesktopSet>, Catalog)> {
         loop {
-            let (set, catalog) = (self.etcd.desktop_set(name).await?, self.catalog().await?);
+            let (set, catalog) = (self.etcd.desktop_set(name).await?, self.catalog(name).await?);
             if self.etcd.desktop_set(name).await? == set {
                 return Ok((set, catalog));
             }
@@ -149,10 +162,26 @@ impl Operator {
         self.array.probe().await?;
         let version = old.map_or(1, |old| old.version.saturating_add(u64::from(old.desktops != desktops)));
         let new = DesktopSet { name: name.into(), version, desktops };
-        ensure!(self.etcd.replace_desktop_set(old, &new).await?, overtaken(name));
+        let count_of = |set: &DesktopSet| set.desktops.map_or(0, |it| it.count);
+        let dropped = count_of(&new) + 1..=old.map_or(0, count_of);
+        loop {
+            let seen = if dropped.is_empty() { None } else { Some(self.names_without(name, &dropped).await?) };
+            if self.etcd.replace_desktop_set(old, &new, seen.as_ref()).await? {
+                break;
+            }
+            ensure!(self.etcd.desktop_set(name).await?.as_ref() == old, overtaken(name));
+        }
         let unsaved = || format!("only etcd knows of this change to the set {name}, so run this again");
         copies::keep(&self.array, &new).await.with_context(unsaved)?;
         Ok(new)
+    }
+
+    /// Another command may have been making desktops of these numbers, and a lower count would leave those in no set.
+    async fn names_without(&self, set: &str, numbers: &RangeInclusive<u32>) -> Result<NamesThen> {
+        let seen = self.etcd.names_now(&format!("{set}-")).await?;
+        let disks = seen.names.iter().filter(|it| !matches!(it.named, Named::Image(_)));
+        ensure!(!disks.filter_map(|it| number_of(set, &it.name)).any(|it| numbers.contains(&it)), overtaken(set));
+        Ok(seen)
     }
 
     pub(super) async fn ensure_not_overtaken(&self, set: &DesktopSet) -> Result<()> {
@@ -161,26 +190,9 @@ impl Operator {
     }
 }
 
-pub(super) fn overtaken(name: &str) -> String {
-    format!(
-        "another command has changed the set {name} meanwhile; see `blockpool desktops list`, and repeat the one you mean"
-    )
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_disk_is_in_one_set_at_most_and_only_by_its_exact_name() {
-        assert_eq!(number_of("sales", "sales-0007"), Some(7));
-        assert_eq!(number_of("sales", "sales-12345"), Some(12345));
-        assert_eq!(number_of("sales-0007", "sales-0007-0001"), Some(1));
-        for other in ["sales", "sales-7", "sales-00007", "sales-+007", "sales-0000", "sales-0007-0001", "sales-0007.d"]
-        {
-            assert_eq!(number_of("sales", other), None, "{other}");
-        }
-    }
 
     #[test]
     fn a_name_that_would_need_quoting_is_refused() {

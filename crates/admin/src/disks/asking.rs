@@ -11,6 +11,7 @@ use blockpool_block::{AttachmentChange, DiskId, DiskRecord, HostId, Incarnation,
 use blockpool_cluster::etcd::LiveHost;
 use blockpool_cluster::links::{self, HostStatus};
 use blockpool_disk::{Command, CommandError, Head, Outcome, Trouble};
+use std::collections::HashMap;
 use std::io::IsTerminal;
 use std::mem::{Discriminant, discriminant};
 use std::time::{Duration, Instant};
@@ -28,6 +29,8 @@ pub(crate) const UNREACHABLE_FOR_GOOD: Duration = Duration::from_secs(30);
 const ATTACHED_WITHIN: Duration = Duration::from_secs(60);
 /// This machine's mount may hang, and a host may start meanwhile.
 const ALONE_WITHIN: Duration = Duration::from_secs(30);
+/// About as many as a host has desktops.
+const DISKS_IN_GROUP: usize = 32;
 
 /// What a host has answered. It is never [`CommandError::OwnedBy`]. Only a `Delete` gets [`CommandError::Waits`], for a
 /// disk that no host can take over.
@@ -106,6 +109,23 @@ impl Operator {
             Outcome::Done(head) => Ok(head),
             _ => bail!("can't {verb} disk {}: a host has answered another question", disk.name),
         }
+    }
+
+    /// An order for a command on many disks. Each host gets several at a time, so that its requests to etcd go in batches.
+    pub(crate) async fn grouped_by_host(&self, disks: Vec<DiskRecord>) -> Result<Vec<DiskRecord>> {
+        if disks.len() <= DISKS_IN_GROUP {
+            return Ok(disks);
+        }
+        let ids = Vec::from_iter(disks.iter().map(|disk| disk.id));
+        let (witnesses, members) = (self.etcd.witnesses_of(&ids).await?, self.contacts.members().await?);
+        let (mut disks, mut counts) = (disks, HashMap::<_, usize>::new());
+        disks.sort_by_cached_key(|disk| {
+            let head = witnesses.get(&disk.id).map(|witness| &witness.head);
+            let host = choose_host(disk.id, head, &members, 0).map(|live| live.member.id);
+            let count = counts.entry(host).or_default();
+            (std::mem::replace(count, *count + 1) / DISKS_IN_GROUP, host)
+        });
+        Ok(disks)
     }
 
     /// The newest head that etcd has had. It may be out of date by the time that it is used.
@@ -191,7 +211,7 @@ impl Errand<'_> {
         }
         // An owner that is cut off from etcd is no member, but still serves its disks.
         if let Some(owner) = owner {
-            let host = contacts.members().await?.get(&owner).cloned();
+            let host = contacts.member(owner).await?;
             return Ok(host.ok_or("its owner runs, but is no member; check that host's way to etcd".into()));
         }
         let head = contacts.witnessed_head(self.disk.id).await?;
@@ -201,6 +221,11 @@ impl Errand<'_> {
                     return Ok(Ok(host));
                 }
             }
+        }
+        if let Some(owner) = head.as_ref().and_then(Head::owner)
+            && let Some(host) = contacts.member(owner).await?
+        {
+            return Ok(Ok(host));
         }
         let members = contacts.members().await?;
         Ok(choose_host(self.disk.id, head.as_ref(), &members, turn).cloned().ok_or("no host is running".into()))
@@ -238,7 +263,7 @@ impl Errand<'_> {
         loop {
             sleep(LOOK_EVERY).await;
             // Hanging up cancels the command, which gains nothing unless another host can take it on.
-            if self.only_host.is_none() && !contacts.members().await?.contains_key(&host.member.id) {
+            if self.only_host.is_none() && contacts.member(host.member.id).await?.is_none() {
                 return Ok("it is no longer a member".into());
             }
             let status = match contacts.status(host.address).await {

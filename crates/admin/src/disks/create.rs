@@ -4,6 +4,7 @@ use crate::folders::make_folder;
 use crate::names::claims::AlreadyExists;
 use crate::names::disk_names::Heir;
 use crate::names::limits::{SECTOR_BYTES, check_name, check_size};
+use crate::names::places::Place;
 use crate::{Layout, Operator, first_failure, names::image_names};
 use anyhow::{Result, ensure};
 use blockpool_array::manifests::Manifest;
@@ -63,12 +64,22 @@ impl Operator {
         layout: Layout,
         source: CloneSource,
     ) -> Result<()> {
-        self.clone_with_switches(clones, layout, source, Switches::default()).await
+        self.clone_with_switches(clones, layout, source, Switches::default(), None).await
     }
 
     pub async fn clone_with_auto_reset(&self, clones: &[(impl AsRef<str>, impl AsRef<str>)]) -> Result<()> {
         let switches = Switches { auto_reset: true, ..Switches::default() };
-        self.clone_with_switches(clones, Layout::Layered, CloneSource::Checked, switches).await
+        self.clone_with_switches(clones, Layout::Layered, CloneSource::Checked, switches, None).await
+    }
+
+    pub(crate) async fn clone_into_set(
+        &self,
+        clones: &[(&String, &str)],
+        set: &str,
+        is_persistent: bool,
+    ) -> Result<()> {
+        let switches = Switches { auto_reset: !is_persistent, ..Switches::default() };
+        self.clone_with_switches(clones, Layout::Layered, CloneSource::Checked, switches, Some(set)).await
     }
 
     async fn clone_with_switches(
@@ -77,6 +88,7 @@ impl Operator {
         layout: Layout,
         source: CloneSource,
         switches: Switches,
+        set: Option<&str>,
     ) -> Result<()> {
         let clones: Vec<(&str, &str)> = clones.iter().map(|(name, image)| (name.as_ref(), image.as_ref())).collect();
         let mut names = BTreeSet::new();
@@ -101,7 +113,8 @@ impl Operator {
             if volumes.binary_search_by(|volume| volume.as_str().cmp(name)).is_ok() {
                 self.claims().make_way_for_volume(name, &claim).await?;
             }
-            let claimed = self.claims().take_for_clone(name, &claim, &images[image]).await?;
+            let place = set.map(|set| Place { set, disk: name, is_persistent: !switches.auto_reset });
+            let claimed = self.claims().take_for_clone(name, &claim, &images[image], place).await?;
             self.make_clone(&claimed, &images[image], layout, source, switches).await.inspect(|()| bar.inc(1))
         };
         let at_once = if layout == Layout::Plain { PLAIN_CLONES_AT_ONCE } else { LAYERED_CLONES_AT_ONCE };

@@ -13,10 +13,15 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 /// A little less than a host takes on one connection.
 const DRAINS_IN_FLIGHT: usize = 8000;
+/// So many disks ask etcd at once, which leaves it time for the hosts' leases (journal/large-sites.md).
+const TURNS: usize = 256;
+/// A drain that takes longer waits for the array or for another host, and no longer keeps the next from beginning.
+const LONGEST_TURN: Duration = Duration::from_secs(3);
 const CHECKS_IN_FLIGHT: usize = 64;
 const ARRAY_ANSWERS_WITHIN: Duration = Duration::from_secs(30);
 const UNREADABLE_FOR_GOOD: Duration = Duration::from_secs(30);
@@ -27,9 +32,18 @@ const NO_ANSWER: &str = "it doesn't answer";
 impl Operator {
     /// Returns once all that these disks acknowledged before the call is flushed on the array. No names means all.
     pub async fn drain(&self, names: &[impl AsRef<str>]) -> Result<()> {
-        let disks = self.disks_named(names).await?;
+        let disks = self.grouped_by_host(self.disks_named(names).await?).await?;
         let (bar, ids) = (self.disk_bar("draining", disks.len()), disks.iter().map(|disk| disk.id).collect());
-        let drain = async |disk: &DiskRecord| match self.drain_disk(disk).await {
+        let turns = Semaphore::new(TURNS);
+        let drain_in_turn = async |disk: &DiskRecord| {
+            let first = self.head(disk).await?;
+            let turn = turns.acquire().await?;
+            let mut drain = Box::pin(self.make_durable(disk, Command::Drain, &first));
+            let early = timeout(LONGEST_TURN, &mut drain).await;
+            drop(turn);
+            if let Ok(drained) = early { drained } else { drain.await }
+        };
+        let drain = async |disk: &DiskRecord| match drain_in_turn(disk).await {
             Err(error) if error.downcast_ref() == Some(&CommandError::Deleted) => Ok(()),
             // Desktops shut down all day, and what they have written is meant to go.
             Err(error)

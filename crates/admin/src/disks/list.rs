@@ -16,6 +16,8 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 pub(crate) const BOOT_WITHIN: Duration = Duration::from_secs(5);
+/// The entries of more disks are read with all others, which costs etcd less for each.
+const READ_ONE_BY_ONE: usize = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -164,7 +166,10 @@ impl Operator {
         let (mut earlier, glance) = (None::<Survey>, Glance::at(&self.array));
         loop {
             // Heads first: a host that they name has then had time to be in the survey.
-            let witnesses = self.etcd.witnesses().await?;
+            let witnesses = match disks.len() {
+                ..=READ_ONE_BY_ONE => self.etcd.witnesses_of(&Vec::from_iter(disks.iter().map(|disk| disk.id))).await?,
+                _ => self.etcd.witnesses().await?,
+            };
             let survey = self.contacts.survey_after(earlier.as_ref()).await?;
             let ownerless =
                 witnesses.values().filter(|it| it.head.owner().is_none_or(|owner| !survey.is_member(owner)));

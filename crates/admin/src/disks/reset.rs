@@ -11,7 +11,7 @@ use blockpool_store::Change;
 use futures::{StreamExt, stream};
 
 /// Enough to hide the array's latency, and few enough to leave it to the guests that are running.
-pub(crate) const DISKS_AT_ONCE: usize = 64;
+pub(crate) const DISKS_AT_ONCE: usize = 128;
 
 pub enum Selection {
     Named(Vec<String>),
@@ -55,7 +55,7 @@ impl Operator {
         };
         let is_of_set = matches!(selection, Selection::Desktops { .. });
         disks.retain(|disk| !(is_of_set && has_arrived(disk)));
-        let guard = &Guard::new(self, force).await?;
+        let (disks, guard) = (self.grouped_by_host(disks).await?, &Guard::new(self, force).await?);
         let reset = async |disk: &DiskRecord| {
             let first = &FirstLook::default();
             let ask = async |head: &Head| match selection {

@@ -18,7 +18,7 @@ const FRESH_FOR: Duration = Duration::from_millis(300);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// All hosts are asked at once, so this is what any number of dead ones cost a listing.
 pub const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
-/// How many of a command's disks may ask etcd or the array at once.
+/// How many of a command's disks may work on the array at once, while no host runs.
 const TURNS: usize = 64;
 
 /// Why a host that may have taken the call could not be asked.
@@ -31,6 +31,7 @@ pub struct Contacts {
     etcd: Etcd,
     credentials: Credentials,
     members: Recent<Arc<LiveHosts>>,
+    by_host: Mutex<HashMap<HostId, Arc<Recent<Option<LiveHost>>>>>,
     turns: Semaphore,
     by_address: Mutex<HashMap<SocketAddr, Arc<Contact>>>,
 }
@@ -54,7 +55,14 @@ pub struct Survey {
 impl Contacts {
     pub fn new(etcd: Etcd, credentials: Credentials) -> Contacts {
         let turns = Semaphore::new(TURNS);
-        Contacts { etcd, credentials, members: Recent::default(), turns, by_address: Mutex::default() }
+        Contacts {
+            etcd,
+            credentials,
+            members: Recent::default(),
+            by_host: Mutex::default(),
+            turns,
+            by_address: Mutex::default(),
+        }
     }
 
     pub async fn turn(&self) -> SemaphorePermit<'_> {
@@ -63,12 +71,17 @@ impl Contacts {
 
     /// None if no host has looked at the disk since etcd was filled.
     pub async fn witnessed_head(&self, disk: DiskId) -> Result<Option<Head>> {
-        let _turn = self.turn().await;
         Ok(self.etcd.witness(disk).await?.map(|witness| witness.head))
     }
 
     pub async fn members(&self) -> Result<Arc<LiveHosts>> {
         self.members.or_else(self.members_now()).await
+    }
+
+    /// None unless this very incarnation is a member.
+    pub async fn member(&self, daemon: Incarnation) -> Result<Option<LiveHost>> {
+        let recent = self.by_host.lock().await.entry(daemon.host).or_default().clone();
+        Ok(recent.or_else(self.etcd.member(daemon.host)).await?.filter(|live| live.member.id == daemon))
     }
 
     pub async fn members_now(&self) -> Result<Arc<LiveHosts>> {

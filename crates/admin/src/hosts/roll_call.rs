@@ -159,9 +159,8 @@ impl Operator {
 
     /// Whether one of these hosts is a member, or answers although it is not.
     pub(crate) async fn is_any_running(&self, hosts: &[Incarnation]) -> Result<bool> {
-        let members = self.contacts.members().await?;
         for host in hosts {
-            if members.contains_key(host) {
+            if self.contacts.member(*host).await?.is_some() {
                 return Ok(true);
             }
             if let Some(entry) = self.etcd.host(host.host).await?.filter(|entry| entry.id == *host)

@@ -113,7 +113,8 @@ impl Operator {
     /// The images that have an index and a trace that can be read.
     async fn traced_images(&self) -> Result<Vec<(Image, Vec<Step>)>> {
         let mut traced = Vec::new();
-        for name in self.etcd.names().await? {
+        // Layered disks have no volume, and they are nearly all of a large site's names.
+        for name in self.etcd.names_among(&self.array.list().await?).await? {
             let Named::Image(image @ Image { index: Some(_), .. }) = name.named else { continue };
             let trace = self.trace_of(&image).await.unwrap_or_default();
             traced.extend((!trace.is_empty()).then_some((image, trace)));

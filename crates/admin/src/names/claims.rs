@@ -4,6 +4,7 @@
 //! takes the claim with a new token, so the first run can publish nothing if it was only paused. A command that makes
 //! something then clears the claim and starts afresh with a new identity, which the first run can't reach.
 
+use crate::names::places::Place;
 use crate::notice;
 use anyhow::{Result, anyhow, bail, ensure};
 use blockpool_array::manifests::{self, Manifest, Newest};
@@ -90,9 +91,16 @@ impl Claims<'_> {
     }
 
     /// Like [`Claims::take`], for a disk whose origin is this image. The image can't be removed from then on.
-    pub async fn take_for_clone(&self, name: &str, claim: &Claim, image: &Image) -> Result<Claimed> {
+    pub async fn take_for_clone(
+        &self,
+        name: &str,
+        claim: &Claim,
+        image: &Image,
+        place: Option<Place<'_>>,
+    ) -> Result<Claimed> {
         loop {
-            if let Some(claimed) = self.etcd.claim_clone(name, &self.with_options(claim), image).await? {
+            let set = if let Some(place) = place { Some(place.in_present_set(self.etcd).await?) } else { None };
+            if let Some(claimed) = self.etcd.claim_clone(name, &self.with_options(claim), image, set.as_ref()).await? {
                 return self.reserve(claimed).await;
             }
             self.make_way(name, claim).await?;

@@ -18,6 +18,9 @@ use std::fs::File;
 use std::io::{ErrorKind, Read};
 use std::path::Path;
 
+/// Reading one manifest on the array takes about as long as reading this many names in etcd.
+const NAMES_PER_MANIFEST: usize = 500;
+
 /// An identity that has a manifest, a folder or a volume, and no name in etcd.
 pub(crate) struct LeftOut {
     pub identity: VolumeId,
@@ -111,11 +114,17 @@ impl Operator {
         }
     }
 
-    /// This reads no folder, so one that is damaged or half removed stops no command that is about another name.
+    /// It may give some that etcd knows, too. This reads no folder, so one that is damaged or half removed stops no command
+    /// that is about another name.
     async fn names_in_unknown_manifests(&self) -> Result<BTreeSet<String>> {
-        let listed = manifests::list(&self.array).await?;
-        let (in_use, mut names) = (self.etcd.volumes_in_use().await?, BTreeSet::new());
-        for unknown in listed.iter().filter(|it| !in_use.contains_key(&it.volume)) {
+        let (mut listed, clones) = (manifests::list(&self.array).await?, self.etcd.identities_of_clones().await?);
+        listed.retain(|it| !clones.contains(&it.volume));
+        if listed.len() * NAMES_PER_MANIFEST > clones.len() {
+            let in_use = self.etcd.volumes_in_use().await?;
+            listed.retain(|it| !in_use.contains_key(&it.volume));
+        }
+        let mut names = BTreeSet::new();
+        for unknown in &listed {
             if let Some(Newest { content: Ok(manifest), .. }) = self.manifest(Some(unknown)).await {
                 names.insert(manifest.name().into());
             }

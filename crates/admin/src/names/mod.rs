@@ -7,5 +7,6 @@ pub(crate) mod image_names;
 pub(crate) mod left_out;
 pub(crate) mod limits;
 pub(crate) mod manifests;
+pub(crate) mod places;
 pub(crate) mod pruning;
 pub(crate) mod records;

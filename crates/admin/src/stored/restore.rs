@@ -55,7 +55,7 @@ pub async fn restore_disk(operator: &Operator, restore: &Restore) -> Result<()> 
     claims.make_way_for_volume(name, &claim).await?;
     let image = find_or_restore_image(operator, restore, &disk).await.with_context(cant_restore)?;
     let claimed = match &image {
-        Some(image) => claims.take_for_clone(name, &claim, image).await?,
+        Some(image) => claims.take_for_clone(name, &claim, image, None).await?,
         None => claims.take(name, &claim).await?,
     };
     if *name != restore.name {

@@ -3,8 +3,9 @@
 //! A command first claims a name, then works on the array, then publishes the name or frees it. So a command that is
 //! interrupted leaves a claim, and never an export that is half made.
 
-use super::client::{count_all, decode, delete, encode, get, put, unchanged};
-use super::{Etcd, EtcdError, keys};
+use super::batches::Change;
+use super::client::{count_all, decode, delete, encode, put, unchanged};
+use super::{DesktopSet, Etcd, EtcdError, keys};
 use blockpool_block::{DiskId, DiskRecord, Image, ImageId, Volume, VolumeId};
 use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, TxnOp};
 use serde::{Deserialize, Serialize};
@@ -148,7 +149,7 @@ impl Etcd {
     }
 
     pub async fn former_disk(&self, name: &str) -> Result<Option<FormerDisk>, EtcdError> {
-        self.read(vec![get(&keys::former_disk(name))]).await?.first(0).map(decode).transpose()
+        self.value(&keys::former_disk(name)).await?.as_ref().map(decode).transpose()
     }
 
     /// The first few after this name, in alphabetical order. Empty only if there are no more.
@@ -170,7 +171,7 @@ impl Etcd {
     }
 
     pub async fn name(&self, name: &str) -> Result<Option<Name>, EtcdError> {
-        self.read(vec![get(&keys::name(name))]).await?.first(0).map(decode_name).transpose()
+        self.value(&keys::name(name)).await?.as_ref().map(decode_name).transpose()
     }
 
     /// In alphabetical order.
@@ -181,6 +182,11 @@ impl Etcd {
     /// Those that begin with `prefix`, in alphabetical order.
     pub async fn names_from(&self, prefix: &str) -> Result<Vec<Name>, EtcdError> {
         self.list(&keys::name(prefix)).await?.iter().map(decode_name).collect()
+    }
+
+    /// Those of these names that are in use, each as of some moment during the call.
+    pub async fn names_among(&self, names: &[String]) -> Result<Vec<Name>, EtcdError> {
+        self.values(&Vec::from_iter(names.iter().map(|name| keys::name(name)))).await?.iter().map(decode_name).collect()
     }
 
     /// In alphabetical order.
@@ -199,9 +205,17 @@ impl Etcd {
         self.claim_when(name, claim.clone(), vec![unchanged(&keys::name(name), 0)], vec![]).await
     }
 
-    /// Also keeps the image from being removed. Gives `None` if the name is taken, or the image is gone.
-    pub async fn claim_clone(&self, name: &str, claim: &Claim, image: &Image) -> Result<Option<Claimed>, EtcdError> {
-        let when = vec![unchanged(&keys::name(name), 0), is_published(image)];
+    /// Also keeps the image from being removed. Gives `None` if the name is taken, the image is gone, or the set that the
+    /// clone is for has changed.
+    pub async fn claim_clone(
+        &self,
+        name: &str,
+        claim: &Claim,
+        image: &Image,
+        set: Option<&DesktopSet>,
+    ) -> Result<Option<Claimed>, EtcdError> {
+        let mut when = vec![unchanged(&keys::name(name), 0), is_published(image)];
+        when.extend(set.map(DesktopSet::is_unchanged));
         let count_it = put(&keys::clone(image.id, claim.volume), Vec::new());
         self.claim_when(name, Claim { image: Some(image.id), ..claim.clone() }, when, vec![count_it]).await
     }
@@ -270,7 +284,7 @@ impl Etcd {
     }
 
     pub async fn still_holds(&self, claimed: &Claimed) -> Result<bool, EtcdError> {
-        Ok(self.txn(vec![claimed.is_held()], vec![], vec![]).await?.held)
+        Ok(self.value(&keys::name(&claimed.name)).await?.is_some_and(|stored| stored.value() == claimed.value()))
     }
 
     /// Like [`Etcd::still_holds`], at whichever stage the claim is now.
@@ -284,7 +298,7 @@ impl Etcd {
         let Claimed { name, claim } = claimed;
         let mut deletes = vec![delete(&keys::name(name))];
         deletes.extend(claim.image.map(|image| delete(&keys::clone(image, claim.volume))));
-        self.txn(vec![claimed.is_held()], deletes, vec![]).await.map(drop)
+        self.change(Change { key: keys::name(name), when: vec![claimed.is_held()], then: deletes }).await.map(drop)
     }
 
     async fn claim_when(
@@ -309,12 +323,22 @@ impl Etcd {
         let (key, value) = (keys::name(name), encode(&named));
         also.push(put(&key, value.clone()));
         self.has_changed_names.store(true, Ordering::Relaxed);
-        let outcome = self.txn(when, also, vec![get(&key)]).await?;
-        Ok(outcome.held || outcome.first(0).is_some_and(|stored| stored.value() == value))
+        let change = Change { key, when, then: also };
+        // The conditions of other changes test images' names.
+        let outcome = match named {
+            Named::Image(_) | Named::Claimed(Claim { stage: Stage::Withdrawn(_), .. }) => {
+                self.change_alone(change).await?
+            }
+            _ => self.change(change).await?,
+        };
+        Ok(outcome.map_or_else(|found| found.is_some_and(|stored| stored.value() == value), |_| true))
     }
 }
 
-fn decode_name(stored: &KeyValue) -> Result<Name, EtcdError> {
-    let name = String::from_utf8_lossy(stored.key().get(keys::NAMES.len()..).unwrap_or_default()).into_owned();
-    Ok(Name { name, named: decode(stored)?, revision: stored.mod_revision() })
+pub(super) fn name_in(stored: &KeyValue) -> String {
+    String::from_utf8_lossy(stored.key().get(keys::NAMES.len()..).unwrap_or_default()).into_owned()
+}
+
+pub(super) fn decode_name(stored: &KeyValue) -> Result<Name, EtcdError> {
+    Ok(Name { name: name_in(stored), named: decode(stored)?, revision: stored.mod_revision() })
 }

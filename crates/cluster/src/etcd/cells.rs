@@ -25,7 +25,7 @@ pub(super) struct Listing {
 impl Etcd {
     /// How often the cluster has been halved into cells.
     pub async fn splits(&self) -> Result<u32, EtcdError> {
-        let splits = self.read(vec![get(keys::SPLITS)]).await?.first(0).map_or(Ok(0), decode)?;
+        let splits = self.value(keys::SPLITS).await?.as_ref().map_or(Ok(0), decode)?;
         Ok(splits.min(Cell::MOST_SPLITS))
     }
 

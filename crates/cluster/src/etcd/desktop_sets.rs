@@ -1,8 +1,9 @@
 //! Sets of desktops. A set only says which disks should exist, and on which image. Each disk's own head decides what
 //! may happen to its data.
 
-use super::client::{decode, encode, get, put, unchanged};
-use super::{Etcd, EtcdError, keys};
+use super::catalog::decode_name;
+use super::client::{decode, encode, end_of, get, put, unchanged};
+use super::{Etcd, EtcdError, Name, keys};
 use blockpool_block::ImageId;
 use etcd_client::{Compare, CompareOp};
 use serde::{Deserialize, Serialize};
@@ -27,9 +28,29 @@ pub struct Desktops {
     pub previous: Option<ImageId>,
 }
 
+impl DesktopSet {
+    pub(super) fn is_unchanged(&self) -> Compare {
+        Compare::value(keys::desktop_set(&self.name), CompareOp::Equal, encode(self))
+    }
+}
+
+/// The names that began with some prefix, at one moment.
+pub struct NamesThen {
+    pub names: Vec<Name>,
+    prefix: String,
+    revision: i64,
+}
+
 impl Etcd {
+    pub async fn names_now(&self, prefix: &str) -> Result<NamesThen, EtcdError> {
+        let (prefix, mut names) = (keys::name(prefix), Vec::new());
+        let take = |stored| decode_name(&stored).map(|name| names.push(name));
+        let revision = self.scan(prefix.clone().into(), end_of(&prefix), false, take).await?;
+        Ok(NamesThen { names, prefix, revision })
+    }
+
     pub async fn desktop_set(&self, name: &str) -> Result<Option<DesktopSet>, EtcdError> {
-        self.read(vec![get(&keys::desktop_set(name))]).await?.first(0).map(decode).transpose()
+        self.value(&keys::desktop_set(name)).await?.as_ref().map(decode).transpose()
     }
 
     /// In alphabetical order, with those that are deleted.
@@ -37,12 +58,20 @@ impl Etcd {
         self.list(keys::DESKTOP_SETS).await?.iter().map(decode).collect()
     }
 
-    /// Whether the set was still `old`, or is `new` already.
-    pub async fn replace_desktop_set(&self, old: Option<&DesktopSet>, new: &DesktopSet) -> Result<bool, EtcdError> {
+    /// Whether the set was still `old` and no name had been added to those that were `seen`, or the set is `new` already.
+    pub async fn replace_desktop_set(
+        &self,
+        old: Option<&DesktopSet>,
+        new: &DesktopSet,
+        seen: Option<&NamesThen>,
+    ) -> Result<bool, EtcdError> {
         let (key, value) = (keys::desktop_set(&new.name), encode(new));
-        let is_old = old.map_or(unchanged(&key, 0), |old| Compare::value(&*key, CompareOp::Equal, encode(old)));
+        let mut when = vec![old.map_or(unchanged(&key, 0), DesktopSet::is_unchanged)];
+        when.extend(
+            seen.map(|it| Compare::create_revision(&*it.prefix, CompareOp::Less, it.revision + 1).with_prefix()),
+        );
         self.has_changed_names.store(true, Ordering::Relaxed);
-        let outcome = self.txn(vec![is_old], vec![put(&key, value.clone())], vec![get(&key)]).await?;
+        let outcome = self.txn(when, vec![put(&key, value.clone())], vec![get(&key)]).await?;
         Ok(outcome.held || outcome.first(0).is_some_and(|stored| stored.value() == value))
     }
 }

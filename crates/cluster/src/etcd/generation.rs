@@ -1,12 +1,12 @@
 //! The number by which an old copy of etcd is known (R27). The array has it too.
 
-use super::client::{decode, encode, get, put, unchanged};
+use super::client::{decode, encode, put, unchanged};
 use super::{Etcd, EtcdError, keys};
 use etcd_client::{Compare, CompareOp};
 
 impl Etcd {
     pub async fn generation(&self) -> Result<u64, EtcdError> {
-        self.read(vec![get(keys::GENERATION)]).await?.first(0).map_or(Ok(0), decode)
+        self.value(keys::GENERATION).await?.as_ref().map_or(Ok(0), decode)
     }
 
     /// Afterwards it is higher than `seen`, whether this process has raised it or another.

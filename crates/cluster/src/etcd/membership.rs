@@ -1,7 +1,7 @@
 //! Who is probably alive in a host's cell. Leases and watches are hints, so the cell is read whole now and then.
 
 use super::cells::Merger;
-use super::client::{decode, get};
+use super::client::decode;
 use super::endpoints::ONE_ROUND;
 use super::lease::{self, Lease, LiveHost};
 use super::{Etcd, EtcdError, keys};
@@ -75,7 +75,7 @@ impl Etcd {
 
     /// The incarnation of this host that is a member, if any.
     pub async fn member(&self, host: HostId) -> Result<Option<LiveHost>, EtcdError> {
-        Ok(self.read(vec![get(&keys::member(host))]).await?.first(0).and_then(decode_member))
+        Ok(self.value(&keys::member(host)).await?.as_ref().and_then(decode_member))
     }
 }
 

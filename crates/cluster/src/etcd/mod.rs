@@ -1,6 +1,7 @@
 //! Names, membership and the witnesses of heads, in etcd. Values are JSON, so that `etcdctl` can show them.
 
 mod array;
+mod batches;
 mod catalog;
 mod cells;
 mod certificates;
@@ -17,6 +18,7 @@ mod joining;
 mod keys;
 mod lease;
 mod membership;
+mod name_watch;
 mod pruning;
 mod quorum;
 mod readers;
@@ -30,7 +32,7 @@ mod witnesses;
 pub use catalog::{Claim, Claimed, Fate, FormerDisk, Name, Named, Stage};
 pub use certificates::Holding;
 pub use client::Etcd;
-pub use desktop_sets::{DesktopSet, Desktops};
+pub use desktop_sets::{DesktopSet, Desktops, NamesThen};
 pub use dial::cluster_id_at;
 pub use error::EtcdError;
 pub use floor::check_floor;

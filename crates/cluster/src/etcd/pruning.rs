@@ -1,6 +1,6 @@
 //! Finding and removing the keys of deleted disks.
 
-use super::client::{GETS_PER_TXN, count_all, decode, delete, encode, get, put, unchanged};
+use super::client::{GETS_PER_TXN, count_all, decode, delete, encode, put, unchanged};
 use super::{Etcd, EtcdError, FormerDisk, keys};
 use blockpool_block::DiskId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,8 +44,7 @@ impl Etcd {
 
     /// With the key's revision.
     async fn pruned_hashes(&self, key: &str) -> Result<(BTreeSet<u32>, i64), EtcdError> {
-        let outcome = self.read(vec![get(key)]).await?;
-        outcome.first(0).map_or(Ok(Default::default()), |entry| Ok((decode(entry)?, entry.mod_revision())))
+        self.value(key).await?.map_or(Ok(Default::default()), |entry| Ok((decode(&entry)?, entry.mod_revision())))
     }
 
     async fn add_pruned_hashes(&self, key: &str, added: &BTreeSet<u32>) -> Result<(), EtcdError> {

@@ -136,8 +136,7 @@ impl Etcd {
     }
 
     pub async fn host(&self, host: HostId) -> Result<Option<HostEntry>, EtcdError> {
-        let outcome = self.read(vec![get(&keys::host(host))]).await?;
-        outcome.first(0).map(decode).transpose()
+        self.value(&keys::host(host)).await?.as_ref().map(decode).transpose()
     }
 
     pub async fn host_named(&self, name: &str) -> Result<Option<HostEntry>, EtcdError> {
@@ -180,7 +179,7 @@ impl Etcd {
 
     /// N, once a host has registered.
     pub async fn replicas(&self) -> Result<Option<usize>, EtcdError> {
-        self.read(vec![get(keys::REPLICAS)]).await?.first(0).map(decode).transpose()
+        self.value(keys::REPLICAS).await?.as_ref().map(decode).transpose()
     }
 
     /// The first host to start sets N. Joining checks it again, in case two start at once.

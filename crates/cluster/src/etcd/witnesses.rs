@@ -1,11 +1,18 @@
 //! The newest head that etcd has seen of each disk: all that the disks ask of etcd (S7).
 
-use super::client::{decode, encode, get, put, unchanged};
+use super::batches::Change;
+use super::client::{decode, encode, end_of, put, unchanged};
 use super::{Etcd, EtcdError, keys};
-use blockpool_block::DiskId;
+use blockpool_block::{Cell, DiskId};
 use blockpool_disk::{EtcdOp, EtcdReply, Head, Witness};
 use etcd_client::{KeyValue, TxnOp};
 use std::collections::HashMap;
+use std::iter::repeat;
+use std::ops::RangeInclusive;
+use std::sync::MutexGuard;
+
+/// More than a host works on at once.
+const MOST_REMEMBERED: usize = 100;
 
 impl Etcd {
     pub async fn execute(&self, op: EtcdOp) -> EtcdReply {
@@ -34,13 +41,28 @@ impl Etcd {
 
     /// None if nobody has looked at the disk since etcd was filled.
     pub async fn witness(&self, disk: DiskId) -> Result<Option<Witness>, EtcdError> {
-        let outcome = self.read(vec![get(&keys::witness(disk))]).await?;
-        Ok(outcome.first(0).map(decode_entry).transpose()?.map(|(_, witness)| witness))
+        let entry = self.value(&keys::witness(disk)).await?.as_ref().map(with_revision).transpose()?;
+        Ok(entry.map(|(witness, revision)| self.remember(disk, witness, revision)))
     }
 
     /// Those of deleted disks too.
     pub async fn witnesses(&self) -> Result<HashMap<DiskId, Witness>, EtcdError> {
-        self.list(keys::WITNESSES).await?.iter().map(decode_entry).collect()
+        self.witnesses_in(Cell::default()).await
+    }
+
+    /// The cells share all disks out, by the first bits of their ids.
+    pub async fn witnesses_in(&self, cell: Cell) -> Result<HashMap<DiskId, Witness>, EtcdError> {
+        let (ids, mut all) = (share_of(cell), HashMap::new());
+        let (first, last) = (keys::witness(DiskId(*ids.start())), keys::witness(DiskId(*ids.end())));
+        let take = |stored| decode_entry(&stored).map(|(disk, witness)| _ = all.insert(disk, witness));
+        self.scan(first.into(), end_of(&last), false, take).await?;
+        Ok(all)
+    }
+
+    /// Those that etcd has of these disks, each as of some moment during the call.
+    pub async fn witnesses_of(&self, disks: &[DiskId]) -> Result<HashMap<DiskId, Witness>, EtcdError> {
+        let keys = Vec::from_iter(disks.iter().map(|disk| keys::witness(*disk)));
+        self.values(&keys).await?.iter().map(decode_entry).collect()
     }
 
     /// Only for a head that has landed on the array. Gives the entry as it is afterwards.
@@ -48,23 +70,53 @@ impl Etcd {
         Ok(self.change_witness(disk, |stored| witness.over(stored)).await?.unwrap_or(witness))
     }
 
+    /// `change` gives the entry that is to replace the stored one, if any.
     async fn change_witness(
         &self,
         disk: DiskId,
         change: impl Fn(Option<&Witness>) -> Option<Witness>,
     ) -> Result<Option<Witness>, EtcdError> {
-        let key = keys::witness(disk);
-        let mut outcome = self.read(vec![get(&key)]).await?;
+        let (key, recent) = (keys::witness(disk), self.recent().remove(&disk));
+        // What is remembered may be old, so it is only ever the condition of a change, and never the answer.
+        let mut stored = match recent.filter(|(recent, _)| change(Some(recent)).is_some()) {
+            None => self.value(&key).await?.as_ref().map(with_revision).transpose()?,
+            recent => recent,
+        };
         loop {
-            let stored = outcome.first(0).map(decode_entry).transpose()?.map(|(_, witness)| witness);
-            let Some(changed) = change(stored.as_ref()) else { return Ok(stored) };
-            let when = vec![unchanged(&key, outcome.first(0).map_or(0, KeyValue::mod_revision))];
-            outcome = self.txn(when, vec![put_witness(disk, &changed)], vec![get(&key)]).await?;
-            if outcome.held {
-                return Ok(Some(changed));
-            }
+            let Some(changed) = change(stored.as_ref().map(|(witness, _)| witness)) else {
+                return Ok(stored.map(|(witness, revision)| self.remember(disk, witness, revision)));
+            };
+            let when = vec![unchanged(&key, stored.map_or(0, |(_, revision)| revision))];
+            stored =
+                match self.change(Change { key: key.clone(), when, then: vec![put_witness(disk, &changed)] }).await? {
+                    Ok(revision) => return Ok(Some(self.remember(disk, changed, revision))),
+                    Err(found) => found.as_ref().map(with_revision).transpose()?,
+                };
         }
     }
+
+    fn remember(&self, disk: DiskId, witness: Witness, revision: i64) -> Witness {
+        let mut recent = self.recent();
+        if recent.len() >= MOST_REMEMBERED {
+            recent.clear();
+        }
+        recent.insert(disk, (witness.clone(), revision));
+        witness
+    }
+
+    fn recent(&self) -> MutexGuard<'_, HashMap<DiskId, (Witness, i64)>> {
+        self.recent_witnesses.lock().expect("nothing panics under this lock")
+    }
+}
+
+fn share_of(cell: Cell) -> RangeInclusive<u64> {
+    let with_rest =
+        |bit: char| cell.path().chars().chain(repeat(bit)).take(64).fold(0, |id, it| id << 1 | u64::from(it == '1'));
+    with_rest('0')..=with_rest('1')
+}
+
+fn with_revision(stored: &KeyValue) -> Result<(Witness, i64), EtcdError> {
+    Ok((decode_entry(stored)?.1, stored.mod_revision()))
 }
 
 pub(super) fn put_witness(disk: DiskId, witness: &Witness) -> TxnOp {
@@ -73,4 +125,19 @@ pub(super) fn put_witness(disk: DiskId, witness: &Witness) -> TxnOp {
 
 fn decode_entry(stored: &KeyValue) -> Result<(DiskId, Witness), EtcdError> {
     decode(stored)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_disk_falls_to_one_cell() {
+        for splits in [0, 1, 3] {
+            let mut shares = Vec::from_iter(Cell::all(splits).map(share_of));
+            shares.sort_by_key(|share| *share.start());
+            assert_eq!((*shares[0].start(), *shares[shares.len() - 1].end()), (0, u64::MAX));
+            assert!(shares.windows(2).all(|pair| pair[0].end() + 1 == *pair[1].start()));
+        }
+    }
 }

@@ -14,7 +14,7 @@ use futures::future::join_all;
 use std::time::Duration;
 use tokio::time::sleep;
 
-/// At 4,000 busy disks this adds about 150 MB to etcd's history in the hour between two compactions.
+/// At 4,000 busy disks this adds about 2.5 MB a minute to etcd's history.
 const TELL_ETCD_EVERY: Duration = Duration::from_secs(10);
 
 async fn disks(mailbox: &Mailbox) -> Option<Vec<DiskStatus>> {
@@ -37,10 +37,7 @@ pub async fn tell_etcd(me: Incarnation, etcd: Etcd, mailbox: Mailbox) {
 
 /// Tells etcd of the positions that earlier daemons of this host have kept, where a disk is still in that epoch.
 pub async fn pass_on(etcd: &Etcd, kept: &[(DiskId, Position)]) -> Result<(), EtcdError> {
-    if kept.is_empty() {
-        return Ok(());
-    }
-    let witnesses = etcd.witnesses().await?;
+    let witnesses = etcd.witnesses_of(&Vec::from_iter(kept.iter().map(|(disk, _)| *disk))).await?;
     for (disk, position) in kept {
         if let Some(Witness { head, .. }) = witnesses.get(disk).filter(|it| it.head.epoch == position.epoch()) {
             etcd.raise_witness(*disk, Witness::new(head.clone(), Some(*position))).await?;

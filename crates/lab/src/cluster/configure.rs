@@ -133,7 +133,7 @@ impl Layout {
         let peer_url = |member| format!("https://{}", self.second_address(member));
         let members: Vec<String> = self.etcd_members().map(|other| format!("{other}={}", peer_url(other))).collect();
         let mut command = Command::new("etcd");
-        command.args(["--logger=zap", "--log-level=warn", "--auto-compaction-retention=1h"]);
+        command.args(["--logger=zap", "--log-level=warn", "--auto-compaction-retention=2m"]);
         command.arg(format!("--name={member}")).arg("--data-dir").arg(self.dir.join(format!("etcd/{member}")));
         command.arg(format!("--initial-cluster={}", members.join(",")));
         // Each machine of a fleet names the lab for itself, but all members need the same token.

@@ -1,6 +1,6 @@
 //! Sets of desktops, as an administrator runs them. `guide/desktops.rs` has libvirt's part.
 
-use crate::harness::{Cluster, Held, assert_same, random_bytes, wait_until};
+use crate::harness::{Cluster, Held, Run, assert_same, random_bytes, wait_until};
 use crate::releasing::on_host;
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::cluster::{Backend, Node};
@@ -172,6 +172,22 @@ fn the_last_command_on_a_set_has_its_way() {
     assert_says(delete.resume().finish().stderr, "another command");
     cluster.ok("desktops delete sales");
     assert_eq!(cluster.ok("disk list --json").trim(), "[]");
+}
+
+#[test]
+fn a_set_that_is_deleted_while_it_grows_leaves_no_disk_behind() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let (cluster, _) = site(Backend::Mount);
+    // It makes 128 at a time, so the last two have no claim while the first are held.
+    let create = "desktops create sales --image old --count 130";
+    let growth = Held::when(&cluster, create, |change| change.contains("_blockpool-disks"));
+    let claims = || cluster.etcdctl().args(["get", "--prefix", "--keys-only", "/blockpool/names/sales-"]).succeeds();
+    wait_until("the first are claimed", || claims().split_whitespace().count() >= 128);
+    on_host(&cluster, "desktops delete sales");
+    let said = growth.resume().finish().stderr;
+    assert_eq!((sets(&cluster), claims().trim()), (json!([]), ""), "{said}");
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod departures;
 mod desktops;
 mod df;
 mod disk_names;
+mod etcd_costs;
 mod fence_agent;
 mod file_back_end;
 mod files_in_use;

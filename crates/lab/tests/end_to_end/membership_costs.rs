@@ -2,12 +2,11 @@
 //!
 //! One real etcd, and the hosts' membership code in this process, each host with a connection of its own.
 
-use crate::harness::{Cluster, PATIENCE, Run, tool};
+use crate::harness::{Cluster, PATIENCE};
 use crate::records::start;
 use blockpool_block::Incarnation;
 use blockpool_cluster::etcd::Membership;
-use blockpool_cluster::tls::{CA_FILE, CERT_FILE, KEY_FILE};
-use blockpool_lab::cluster::{Metrics, Node};
+use blockpool_lab::cluster::Node;
 use futures::future::join_all;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -22,11 +21,7 @@ struct Spent {
 
 impl Spent {
     fn by(cluster: &Cluster) -> Spent {
-        let (mut curl, tls) = (tool("curl"), cluster.config().tls.dir);
-        for (flag, file) in [("--cacert", CA_FILE), ("--cert", CERT_FILE), ("--key", KEY_FILE)] {
-            curl.arg(flag).arg(tls.join(file));
-        }
-        let metrics = Metrics(curl.arg(format!("{}/metrics", cluster.etcd()[0].endpoint)).succeeds());
+        let metrics = cluster.etcd_metrics();
         Spent {
             cpu_seconds: metrics.sum("process_cpu_seconds_total"),
             sent_bytes: metrics.sum("etcd_network_client_grpc_sent_bytes_total"),

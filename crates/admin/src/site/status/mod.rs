@@ -44,10 +44,12 @@ impl Operator {
         let census = if self.managed.is_some() { Some(self.etcd.census().await?) } else { None };
         self.etcd.set_endpoints(census.iter().flat_map(Census::endpoints).collect());
         let (replicas, names) = (self.agreed_replicas().await?, self.etcd.names().await?);
+        let records =
+            names.iter().filter_map(|it| if let Named::Disk(disk) = &it.named { Some(disk.clone()) } else { None });
         let (looked, silent, unlisted, untraced) = tokio::join!(
-            self.look_at(self.etcd.disks().await?),
+            self.look_at(records.collect()),
             self.etcd.silent_endpoints(),
-            self.unlisted_manifests(),
+            self.unlisted_manifests(&names),
             self.untraced_images(&names)
         );
         let ((disks, survey), etcd) = (looked?, EtcdHealth { is_full: self.etcd.is_full().await?, silent, census });

@@ -1,9 +1,10 @@
 //! A lab's etcd, reached as a host would and as its administrator would.
 
-use super::{Cluster, tool};
+use super::{Cluster, Run, tool};
 use blockpool_cluster::etcd::Etcd;
 use blockpool_cluster::tls::{CA_FILE, CERT_FILE, KEY_FILE};
 use blockpool_config::Config;
+use blockpool_lab::cluster::Metrics;
 use std::process::Command;
 
 impl Cluster {
@@ -15,6 +16,15 @@ impl Cluster {
     pub async fn connect_etcd(&self) -> Etcd {
         let config = self.config();
         Etcd::connect_patiently(&config.etcd.endpoints, &config.credentials().unwrap()).await.unwrap()
+    }
+
+    /// Those of its first member.
+    pub fn etcd_metrics(&self) -> Metrics {
+        let (mut curl, tls) = (tool("curl"), self.config().tls.dir);
+        for (flag, file) in [("--cacert", CA_FILE), ("--cert", CERT_FILE), ("--key", KEY_FILE)] {
+            curl.arg(flag).arg(tls.join(file));
+        }
+        Metrics(curl.arg(format!("{}/metrics", self.etcd()[0].endpoint)).succeeds())
     }
 
     /// With the operator's certificate.
