@@ -7,7 +7,7 @@ use crate::{HostId, Member, mix};
 pub const CELL_HOSTS: usize = 128;
 
 /// The hosts whose hashes end in the same bits. The default is the whole cluster.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Cell {
     splits: u32,
     index: u64,

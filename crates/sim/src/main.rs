@@ -3,6 +3,7 @@
 use blockpool_sim::scale::{Costs, PerHost, Trouble};
 use blockpool_sim::{Scene, run};
 use clap::Parser;
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::process::ExitCode;
 
@@ -28,6 +29,9 @@ enum Command {
     Scale {
         #[arg(default_values_t = [16, 120, 1000])]
         hosts: Vec<usize>,
+        /// On each host.
+        #[arg(long, default_value = "33")]
+        desktops: NonZeroUsize,
         #[arg(long, default_value = "crashes")]
         trouble: Trouble,
         #[arg(long, default_value_t = 0)]
@@ -72,8 +76,8 @@ fn main() -> ExitCode {
         Command::Burst(burst) => {
             burst.measure().map(|figures| println!("{figures:.3?}")).inspect_err(|why| eprintln!("{why}")).is_ok()
         }
-        Command::Scale { hosts, trouble, seed } => {
-            scale(&hosts, trouble, seed).inspect_err(|why| eprintln!("{why}")).is_ok()
+        Command::Scale { hosts, desktops, trouble, seed } => {
+            scale(&hosts, desktops.get(), trouble, seed).inspect_err(|why| eprintln!("{why}")).is_ok()
         }
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
@@ -102,9 +106,10 @@ fn planted(name: &str, seeds: &Seeds) -> bool {
 }
 
 /// Prints a Markdown table.
-fn scale(sizes: &[usize], trouble: Trouble, seed: u64) -> Result<(), String> {
-    let measure =
-        |hosts| blockpool_sim::scale::measure(hosts, trouble, seed).map_err(|why| format!("{hosts} hosts: {why}"));
+fn scale(sizes: &[usize], desktops: usize, trouble: Trouble, seed: u64) -> Result<(), String> {
+    let measure = |hosts| {
+        blockpool_sim::scale::measure(hosts, desktops, trouble, seed).map_err(|why| format!("{hosts} hosts: {why}"))
+    };
     let columns: Vec<Costs> = sizes.iter().copied().map(measure).collect::<Result<_, _>>()?;
     let print_row = |name: &str, cell: &dyn Fn(usize) -> String| {
         println!("| {name} | {} |", Vec::from_iter((0..sizes.len()).map(cell)).join(" | "));

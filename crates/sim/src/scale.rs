@@ -13,7 +13,6 @@ use blockpool_host::Input;
 use blockpool_store::Description;
 use blockpool_workload::content::Pattern;
 
-const DESKTOPS_PER_HOST: usize = 33;
 const HOSTS_PER_FAILURE: usize = 16;
 /// The full storm's 20,000 ops a second, shared by 120 hosts.
 const ARRAY_OPS_PER_HOST: u64 = 167;
@@ -77,6 +76,7 @@ struct Fleet {
     site: Site<Step>,
     random: Random,
     desktops: Vec<Desktop>,
+    desktops_per_host: usize,
     /// The desktop of each connection that was ever made.
     connections: Vec<usize>,
     peak_directory_bytes: Vec<u64>,
@@ -84,8 +84,8 @@ struct Fleet {
 }
 
 /// Fails if a byte is wrong, or if the fleet has not booted and drained in the time given.
-pub fn measure(hosts: usize, trouble: Trouble, seed: u64) -> Result<Costs, String> {
-    let mut fleet = Fleet::new(hosts, seed);
+pub fn measure(hosts: usize, desktops_per_host: usize, trouble: Trouble, seed: u64) -> Result<Costs, String> {
+    let mut fleet = Fleet::new(hosts, desktops_per_host, seed);
     let failures = if trouble == Trouble::Crashes { (hosts + HOSTS_PER_FAILURE / 2) / HOSTS_PER_FAILURE } else { 0 };
     for desktop in 0..fleet.desktops.len() {
         fleet.site.set_alarm(SECOND + fleet.random.below(POWER_ON_SPREAD), Step::Request { desktop });
@@ -109,13 +109,14 @@ pub fn measure(hosts: usize, trouble: Trouble, seed: u64) -> Result<Costs, Strin
 }
 
 impl Fleet {
-    fn new(hosts: usize, seed: u64) -> Fleet {
+    fn new(hosts: usize, desktops_per_host: usize, seed: u64) -> Fleet {
         let array = Limits::with_ops(ARRAY_OPS_PER_HOST * hosts as u64);
         let (racks, hardware) = ((hosts / 20).max(4), Hardware::ideal());
         let mut fleet = Fleet {
             site: Site::new(Setup { hosts, racks, memory_bytes: 64 << 20, array, hardware, seed, shuffle: 0 }),
             random: Random::new(mix(seed)),
-            desktops: (0..hosts * DESKTOPS_PER_HOST).map(|_| Desktop::default()).collect(),
+            desktops: (0..hosts * desktops_per_host).map(|_| Desktop::default()).collect(),
+            desktops_per_host,
             connections: Vec::new(),
             peak_directory_bytes: vec![0; hosts],
             dirty_seconds: vec![0; hosts],
@@ -217,7 +218,7 @@ impl Fleet {
 
     /// To the desktop's own host, or to any other while that is down.
     fn attach(&mut self, desktop: usize) {
-        let host = self.site.live_host(desktop / DESKTOPS_PER_HOST, desktop as u64);
+        let host = self.site.live_host(desktop / self.desktops_per_host, desktop as u64);
         let connection = ConnectionId(self.connections.len() as u64);
         self.connections.push(desktop);
         self.desktops[desktop].socket = Some((host, connection));
@@ -265,8 +266,8 @@ impl Fleet {
         let traffic = |machine: usize| self.site.traffic(machine);
         let log = |machine: usize| self.site.status(machine).unwrap_or_default().log;
         let mean_wait = |machine: usize| {
-            let desktops = self.desktops[machine * DESKTOPS_PER_HOST..].iter().take(DESKTOPS_PER_HOST);
-            desktops.map(|desktop| desktop.waited).sum::<Nanos>() / DESKTOPS_PER_HOST as u64 / MILLISECOND
+            let desktops = self.desktops[machine * self.desktops_per_host..].iter().take(self.desktops_per_host);
+            desktops.map(|desktop| desktop.waited).sum::<Nanos>() / self.desktops_per_host as u64 / MILLISECOND
         };
         vec![
             ("Pool messages sent", per_host(&|machine| traffic(machine).pool_messages)),

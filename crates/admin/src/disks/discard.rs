@@ -54,13 +54,20 @@ pub(crate) enum Loss<'a> {
     Disk { guard: &'a Guard<'a>, disk: &'a DiskRecord, heads: &'a Heads },
     /// The same while etcd is empty. The caller has asked the daemons whether the disk is read.
     DiskWithoutEtcd { array: &'a Array, disk: &'a DiskRecord, head: &'a Head, is_read: bool, force: Force },
-    /// `disk reset` or `disk revert` names the disk.
-    Content { guard: &'a Guard<'a>, disk: &'a DiskRecord, head: &'a Head, first: &'a FirstLook },
+    /// `disk reset` or `disk revert` names the disk. Its description is no older than its head.
+    Content {
+        guard: &'a Guard<'a>,
+        disk: &'a DiskRecord,
+        head: &'a Head,
+        description: &'a Description,
+        first: &'a FirstLook,
+    },
     /// A rollout names only the disk's image, and perhaps the next.
     ContentOfClone {
         guard: &'a Guard<'a>,
         disk: &'a DiskRecord,
         head: &'a Head,
+        description: &'a Description,
         first: &'a FirstLook,
         to: Option<&'a str>,
     },
@@ -94,12 +101,12 @@ pub(crate) async fn may_discard(loss: Loss<'_>) -> Result<MayDiscard> {
             }
             (disk.identity(), Some(head))
         }
-        Loss::Content { guard, disk, head, first } => {
-            guard.ensure_content_is_free(disk, head, first).await?;
+        Loss::Content { guard, disk, head, description, first } => {
+            guard.ensure_content_is_free(disk, head, description, first).await?;
             (disk.identity(), Some(head))
         }
-        Loss::ContentOfClone { guard, disk, head, first, to } => {
-            guard.ensure_content_is_free(disk, head, first).await?;
+        Loss::ContentOfClone { guard, disk, head, description, first, to } => {
+            guard.ensure_content_is_free(disk, head, description, first).await?;
             guard.ensure_rollout_loses_nothing(disk, head, to).await?;
             (disk.identity(), Some(head))
         }
@@ -220,7 +227,13 @@ impl<'a> Guard<'a> {
     }
 
     /// No hook tells of a save that is deleted, so the operator may overrule that mark.
-    async fn ensure_content_is_free(&self, disk: &DiskRecord, head: &Head, first: &FirstLook) -> Result<()> {
+    async fn ensure_content_is_free(
+        &self,
+        disk: &DiskRecord,
+        head: &Head,
+        description: &Description,
+        first: &FirstLook,
+    ) -> Result<()> {
         let (operator, name) = (self.operator, &disk.name);
         operator.ensure_no_saved_reader(name, &self.saves).await?;
         operator.ensure_known_unused(name, head).await?;
@@ -234,8 +247,9 @@ impl<'a> Guard<'a> {
             !head.marks.overlaid,
             "an overlay rests on disk {name}, and would be corrupted; commit or discard that, and boot the VM from the disk itself"
         );
+        let has_kept_content = head.switches.auto_reset && description.kept().is_some();
         ensure!(
-            self.force == Force::Yes || !head.marks.saved && operator.kept(name).await?.is_none(),
+            self.force == Force::Yes || !head.marks.saved && !has_kept_content,
             "a saved VM may need disk {name} as it is; shut that VM down, or if its save is gone, add --force"
         );
         first.ensure_no_writer_since(disk, head)

@@ -7,11 +7,11 @@ use crate::{Operator, first_failure, notice};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::{DiskRecord, Hold, Image, ImageId, Token};
 use blockpool_disk::Head;
-use blockpool_store::Change;
+use blockpool_store::{Change, Description};
 use futures::{StreamExt, stream};
 
 /// Enough to hide the array's latency, and few enough to leave it to the guests that are running.
-pub(crate) const DISKS_AT_ONCE: usize = 128;
+pub(crate) const DISKS_AT_ONCE: usize = 256;
 
 pub enum Selection {
     Named(Vec<String>),
@@ -58,22 +58,22 @@ impl Operator {
         let (disks, guard) = (self.grouped_by_host(disks).await?, &Guard::new(self, force).await?);
         let reset = async |disk: &DiskRecord| {
             let first = &FirstLook::default();
-            let ask = async |head: &Head| match selection {
-                Selection::Named(_) => may_discard(Loss::Content { guard, disk, head, first }).await,
+            let ask = async |head: &Head, description: &Description| match selection {
+                Selection::Named(_) => may_discard(Loss::Content { guard, disk, head, description, first }).await,
                 Selection::ClonesOf(_) | Selection::Desktops { .. } => {
-                    may_discard(Loss::ContentOfClone { guard, disk, head, first, to }).await
+                    may_discard(Loss::ContentOfClone { guard, disk, head, description, first, to }).await
                 }
             };
             // Even if it is forced, since only the next boot shows an overlay that nobody could note.
             let can_wait = |head: &Head| head.switches.auto_reset && image.is_some();
-            let judge = async |head: &Head| match ask(head).await {
+            let judge = async |head: &Head, description: &Description| match ask(head, description).await {
                 Ok(may) if head.attachments.is_empty() || !can_wait(head) => Ok(Verdict::Now(may)),
                 Ok(_) => Ok(Verdict::Later),
                 Err(_) if can_wait(head) => Ok(Verdict::Later),
                 Err(refusal) => Err(refusal),
             };
             // The record that selected the disk may have been behind its folder.
-            let judge_if_selected = async |head: &Head, record: &DiskRecord| {
+            let judge_if_selected = async |head: &Head, record: &DiskRecord, description: &Description| {
                 let is_selected = match selection {
                     Selection::Desktops { set, .. } => {
                         has_auto_reset(head, record)
@@ -83,7 +83,7 @@ impl Operator {
                     _ => parent
                         .is_none_or(|parent| record.origin.iter().chain(&record.next_origin).any(|it| it.id == parent)),
                 };
-                if is_selected { judge(head).await } else { Ok(Verdict::Never) }
+                if is_selected { judge(head, description).await } else { Ok(Verdict::Never) }
             };
             let outcome = match self.reset(disk, image.as_ref(), judge_if_selected).await {
                 Ok(Reset::Now) if force == Force::Yes => Box::pin(self.drop_kept(disk)).await.map(|()| Reset::Now),
@@ -148,7 +148,7 @@ impl Operator {
         if !self.contacts.witnessed_head(disk.id).await?.is_some_and(|head| has_auto_reset(&head, &disk)) {
             return Ok(false);
         }
-        let judge = async |head: &Head, record: &DiskRecord| {
+        let judge = async |head: &Head, record: &DiskRecord, _: &Description| {
             if !(has_auto_reset(head, record) && is_due(head, record).await?) {
                 return Ok(Verdict::Never);
             }
@@ -180,16 +180,17 @@ impl Operator {
         &self,
         disk: &DiskRecord,
         to: Option<&Image>,
-        judge: impl AsyncFn(&Head, &DiskRecord) -> Result<Verdict>,
+        judge: impl AsyncFn(&Head, &DiskRecord, &Description) -> Result<Verdict>,
     ) -> Result<Reset> {
         let mut tries = Tries::default();
         loop {
             // This comes before the record, which therefore shows the image of any reset that this head has begun.
             let head = self.head(disk).await?;
-            let Reading { stored, mut record, .. } = self.read_disk(disk, None).await?;
+            let Reading { stored, mut record, description } = self.read_disk(disk, None).await?;
             // Only an auto-reset follows a rollout later. On another disk, an interrupted command has left this.
             record.next_origin.take_if(|_| !head.switches.auto_reset);
-            let verdict = judge(&head, &record).await.map_err(|refusal| tries.explain(refusal, disk, &head))?;
+            let verdict =
+                judge(&head, &record, &description).await.map_err(|refusal| tries.explain(refusal, disk, &head))?;
             if let Verdict::Never = verdict {
                 self.write_record(&stored, record, None).await?;
                 return Ok(Reset::Never);

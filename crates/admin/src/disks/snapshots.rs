@@ -79,16 +79,16 @@ impl Operator {
         let disk = &self.disk(name).await?;
         let (head, description) = self.look_up(disk).await?;
         let (snapshot, first) = (snapshot_named(&description, name, snapshot)?, &FirstLook::default());
-        let ask = async |head: &Head| {
-            may_discard(Loss::Content { guard: &Guard::new(self, force).await?, disk, head, first }).await
+        let ask = async |head: &Head, description: &Description| {
+            may_discard(Loss::Content { guard: &Guard::new(self, force).await?, disk, head, description, first }).await
         };
         // Reading the snapshot takes long, so a refusal comes first.
-        ask(&head).await?;
+        ask(&head, &description).await?;
         self.ensure_sound(disk, snapshot).await.with_context(|| format!("disk {name} is left as it is"))?;
         let mut tries = Tries::default();
         loop {
-            let head = self.head(disk).await?;
-            let may = ask(&head).await.map_err(|refusal| tries.explain(refusal, disk, &head))?;
+            let (head, (_, description)) = (self.head(disk).await?, self.look_up(disk).await?);
+            let may = ask(&head, &description).await.map_err(|refusal| tries.explain(refusal, disk, &head))?;
             if self.try_to_discard(may, disk, Change::Revert { name: snapshot.pinned_name() }).await? {
                 self.drop_kept(disk).await?;
                 return self.drain_changed(disk).await;

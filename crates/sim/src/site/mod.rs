@@ -27,7 +27,7 @@ use folders::{Folders, Offline};
 use hardware::{
     COMPUTE_TIME, Cost, Direction, ETCD_TIME, Hardware, LEASE_TIME, Links, Network, SOCKET_TIME, Stream, Thread,
 };
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 use volumes::Volumes;
@@ -491,17 +491,20 @@ impl<A> Site<A> {
         };
         let running: Vec<Incarnation> = (0..self.servers.len()).filter_map(|host| self.incarnation(host)).collect();
         let listed = running.iter().copied().filter(|id| !self.servers[machine_of(*id)].lapsed.contains(&self.now));
-        let all: Vec<Member> = listed.map(member).collect();
+        let cell_of = |id: Incarnation| Cell::of(id.host, Cell::splits_for(self.setup.hosts, CELL_HOSTS));
+        let mut lists = BTreeMap::<Cell, Vec<Member>>::new();
+        listed.for_each(|id| lists.entry(cell_of(id)).or_default().push(member(id)));
         for to in running {
-            let cell = Cell::of(to.host, Cell::splits_for(self.setup.hosts, CELL_HOSTS));
-            let list: Vec<Member> = all.iter().filter(|member| cell.contains(member.id.host)).cloned().collect();
+            let cell = cell_of(to);
+            let list = lists.entry(cell).or_default();
             let Server { process: Some(process), traffic, .. } = &mut self.servers[machine_of(to)] else { continue };
-            if std::mem::replace(&mut process.members, list.clone()) == list {
+            if process.members == *list {
                 continue;
             }
+            process.members.clone_from(list);
             traffic.member_changes += 1;
             traffic.most_members = traffic.most_members.max(list.len() as u64);
-            let (input, cost) = (Input::Members(CellMembers { cell, list }), Cost::EVENT.of(0));
+            let (input, cost) = (Input::Members(CellMembers { cell, list: list.clone() }), Cost::EVENT.of(0));
             self.events.push(self.now + self.network.one_way(), Event::Input { to, input, cost });
         }
     }
