@@ -1,6 +1,6 @@
 //! Links over loopback: who is let in, and what arrives.
 
-use blockpool_block::{Block, HostId, Incarnation, Random};
+use blockpool_block::{Block, Cell, HostId, Incarnation, Random};
 use blockpool_cluster::links::{self, Answer, Caller, Dial, Greeted, HostClient, Lane, Links, Question};
 use blockpool_cluster::socket::{Buffers, Poller, Readiness};
 use blockpool_cluster::tls::{Authority, CertRole, Credentials};
@@ -178,6 +178,25 @@ async fn a_revocation_cuts_a_link_whichever_end_has_dialled_it() {
             assert!(matches!(inputs[..], [Input::LinkDown { .. }]), "{inputs:?}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_link_is_closed_only_if_it_is_idle_and_leads_to_another_cell() {
+    let (host, mut a, mut b) = (Cluster::new().host(), End::new(A), End::new(B));
+    let dial = a.next_dial(numbered(0));
+    let (dialled, answered) = link(&host, &host, B).await.unwrap();
+    a.links.handle_dialled(dial, Ok(dialled), &mut a.buffers);
+    b.links.handle_answered(answered, &mut b.buffers);
+    let without_b = Cell::all(1).find(|cell| !cell.contains(B.host)).unwrap();
+    let mut open_after = |cell, is_used: bool| {
+        is_used.then(|| a.links.send(B, numbered(0)));
+        a.links.flush();
+        a.links.tidy(cell);
+        a.links.stats().open
+    };
+    let steps = [(without_b, true), (without_b, true), (Cell::default(), false), (without_b, false)];
+    assert_eq!(steps.map(|(cell, is_used)| open_after(cell, is_used)), [1, 1, 1, 0]);
+    assert_eq!(a.next_dial(numbered(0)).after.as_millis(), 0);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use super::polling::SpareCores;
 use super::process;
 use super::shards::{Layout, Shards};
 use blockpool_array::Outcome;
-use blockpool_block::{ArrayResult, ClusterId, FolderError, FolderReply, Incarnation, Map, Time};
+use blockpool_block::{ArrayResult, Cell, ClusterId, FolderError, FolderReply, Incarnation, Map, Time};
 use blockpool_cluster::links::{HostStatus, Reads};
 use blockpool_cluster::socket::{Poller, Readiness};
 use blockpool_disk::{EtcdReply, HangUp};
@@ -72,7 +72,7 @@ struct About {
     memory_bytes: u64,
     started: Time,
     members: usize,
-    cells: usize,
+    cell: Cell,
 }
 
 fn buffer_bytes(memory_bytes: usize) -> usize {
@@ -123,7 +123,7 @@ impl Driver {
                 memory_bytes: memory_bytes as u64,
                 started: now,
                 members: 0,
-                cells: 1,
+                cell: Cell::default(),
             },
         })
     }
@@ -192,7 +192,7 @@ impl Driver {
         let now = clock::now();
         if self.next_tidy <= now {
             self.next_tidy = now + TIDY_INTERVAL;
-            self.shards.forget_idle_routes();
+            self.shards.tidy_links(self.about.cell);
         }
         let withheld = (self.overrun.check(now).unwrap_or(self.withheld_bytes.0), self.shards.hit_workers_bytes());
         if std::mem::replace(&mut self.withheld_bytes, withheld) != withheld {
@@ -293,7 +293,7 @@ impl Driver {
             Event::Dialled(dial, outcome) => self.shards.handle_dialled(dial, outcome),
             Event::Answered(greeted) => self.shards.handle_answered(greeted),
             Event::Members(members) => {
-                (self.about.members, self.about.cells) = (members.list.len(), members.cell.count());
+                (self.about.members, self.about.cell) = (members.list.len(), members.cell);
                 self.tell_host(Input::Members(members));
             }
             Event::Array { tag, outcome } => {
@@ -410,7 +410,7 @@ impl Driver {
             uptime: clock::now().since(self.about.started),
             leaving: !matches!(self.phase, Phase::Serving),
             members: self.about.members,
-            cells: self.about.cells,
+            cells: self.about.cell.count(),
             memory_bytes: self.about.memory_bytes,
             rss_bytes: usage.rss_bytes,
             clients: self.shards.count_by_export(),

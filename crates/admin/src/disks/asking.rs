@@ -216,7 +216,8 @@ impl Errand<'_> {
         }
         let head = contacts.witnessed_head(self.disk.id).await?;
         if let Some((head, change)) = head.as_ref().zip(change) {
-            for host in heirs_host(head, change).into_iter().chain(head.owner().map(|owner| owner.host)) {
+            let attached = head.attachments.current.filter(|_| turn == 0).map(|it| it.host);
+            for host in heirs_host(head, change).into_iter().chain(head.owner().map(|owner| owner.host).or(attached)) {
                 if let Some(host) = staying(host).await? {
                     return Ok(Ok(host));
                 }

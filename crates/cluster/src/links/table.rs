@@ -3,7 +3,7 @@
 use super::frame::{self, Splitter};
 use super::hello::{Greeted, Lane};
 use crate::socket::{Buffers, Established, Interest, Poller, Socket};
-use blockpool_block::{Incarnation, Map};
+use blockpool_block::{Cell, Incarnation, Map};
 use blockpool_host::{Input, MAX_MESSAGE_BYTES, Message, Release};
 use std::collections::VecDeque;
 use std::io;
@@ -63,6 +63,8 @@ struct Link {
     release: Release,
     socket: Socket,
     splitter: Splitter,
+    /// Since the last [`Links::tidy`].
+    is_used: bool,
 }
 
 /// The way to one incarnation on one lane. When both ends dial at once, both links stay, so that nothing is lost.
@@ -195,8 +197,15 @@ impl Links {
         }
     }
 
-    /// Forgets the backoff towards incarnations that nothing is being sent to. Call it now and then.
-    pub fn forget_idle_routes(&mut self) {
+    /// Call it now and then. It forgets the backoff towards incarnations that nothing is being sent to, and closes the
+    /// links to other cells that have been idle since the last call. Those would otherwise add up as disks move.
+    pub fn tidy(&mut self, cell: Cell) {
+        let mut idle = Vec::new();
+        for (token, link) in &mut self.links {
+            idle.extend((!std::mem::take(&mut link.is_used) && !cell.contains(link.route.0.host)).then_some(*token));
+        }
+        idle.into_iter()
+            .for_each(|token| self.close(token, &io::Error::other("it is idle, and leads to another cell")));
         self.routes.retain(|_, route| route.dialling || route.has_link() || !route.queue.is_empty());
     }
 
@@ -212,7 +221,8 @@ impl Links {
     ) -> io::Result<()> {
         let token = self.tokens.next().expect("tokens never run out");
         let socket = Socket::new(Established::try_from(stream)?.with_pass(pass), &self.poller, token)?;
-        self.links.insert(token, Link { route: (peer, lane), release, socket, splitter: Splitter::default() });
+        self.links
+            .insert(token, Link { route: (peer, lane), release, socket, splitter: Splitter::default(), is_used: true });
         let route = self.routes.entry((peer, lane)).or_default();
         route.failures_in_a_row = 0;
         if let Some(abandoned) = place(route).replace(token) {
@@ -294,6 +304,7 @@ impl Route {
 impl Link {
     fn receive(&mut self, buffers: &mut Buffers, inputs: &mut VecDeque<Input>) -> io::Result<()> {
         let from = self.route.0;
+        self.is_used = true;
         let mut decode = |body: &[u8]| {
             let message = Message::decode(body).map_err(io::Error::other)?;
             inputs.push_back(Input::Message { from, message });
@@ -303,6 +314,7 @@ impl Link {
     }
 
     fn transmit(&mut self, route: &mut Route, batch: &mut Vec<u8>) -> io::Result<()> {
+        self.is_used = true;
         while !route.queue.is_empty() && !self.socket.is_holding_back() {
             batch.clear();
             while batch.len() < BATCH_BYTES

@@ -29,7 +29,7 @@ use crate::opened::Opened;
 use crate::polling::{Awaited, Polling, PollingStats, SpareCores};
 use crate::wire::Accepted;
 use balance::{Load, Move};
-use blockpool_block::{Attachments, DiskId, HostId, Incarnation, Map, Time, Token};
+use blockpool_block::{Attachments, Cell, DiskId, HostId, Incarnation, Map, Time, Token};
 use blockpool_cluster::links::{Dial, Greeted, Lane, LinkStats, Links};
 use blockpool_cluster::socket::{Buffers, Interest, Poller, Readiness};
 use blockpool_disk::{ConnectionId, HangUp, Reply, RequestId};
@@ -315,8 +315,8 @@ impl Shards {
         self.give(shard, Job::Answered(greeted));
     }
 
-    pub fn forget_idle_routes(&mut self) {
-        (self.layout.links().start..=self.layout.bulk()).for_each(|shard| self.give(shard, Job::ForgetIdleRoutes));
+    pub fn tidy_links(&mut self, cell: Cell) {
+        (self.layout.links().start..=self.layout.bulk()).for_each(|shard| self.give(shard, Job::TidyLinks(cell)));
     }
 
     pub fn link_stats(&self) -> LinkStats {

@@ -3,7 +3,7 @@
 use crate::clients::Clients;
 use crate::clock;
 use crate::mailbox::{Event, Mailbox};
-use blockpool_block::Incarnation;
+use blockpool_block::{Cell, Incarnation};
 use blockpool_cluster::links::{Dial, Greeted, Links};
 use blockpool_cluster::socket::{Buffers, Interest, Poller};
 use blockpool_disk::{ConnectionId, HangUp, Reply, RequestId};
@@ -26,7 +26,7 @@ pub enum Job {
     Send(Incarnation, Message),
     Dialled(Dial, io::Result<Box<Greeted>>),
     Answered(Box<Greeted>),
-    ForgetIdleRoutes,
+    TidyLinks(Cell),
 }
 
 pub struct Sockets {
@@ -49,7 +49,7 @@ impl Sockets {
             Job::Send(to, message) => self.links.send(to, message),
             Job::Dialled(dial, outcome) => self.links.handle_dialled(dial, outcome.map(|greeted| *greeted), buffers),
             Job::Answered(greeted) => self.links.handle_answered(*greeted, buffers),
-            Job::ForgetIdleRoutes => self.links.forget_idle_routes(),
+            Job::TidyLinks(cell) => self.links.tidy(cell),
         }
     }
 

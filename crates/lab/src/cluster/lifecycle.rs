@@ -7,15 +7,19 @@ use super::process::Process;
 use super::{Lab, LabSpec, Metrics, Node, boots, cores, scrape};
 use crate::json_file;
 use anyhow::{Context, Result, bail, ensure};
+use blockpool_block::CELL_HOSTS;
 use std::fs::{self, DirBuilder};
 use std::net::TcpStream;
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
+use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
 /// Long enough for a hundred hosts on two busy cores.
 const READY_LIMIT: Duration = Duration::from_secs(120);
+const HOSTS_IN_WAVE: usize = 16;
+const BETWEEN_WAVES: Duration = Duration::from_secs(1);
 
 /// The folders that a lab makes in its own, and that a new lab there replaces.
 const FOLDERS: [&str; 8] = ["config", "etcd", "generated", "logs", "mounts", "run", "tls", "volumes"];
@@ -97,7 +101,7 @@ impl Lab {
         for host in self.layout.hosts() {
             while !self.metrics(host).is_ok_and(|metrics| sees_members(&metrics, self.spec().hosts)) {
                 ensure!(Instant::now() < deadline, "{host} isn't ready in {READY_LIMIT:?}");
-                std::thread::sleep(Duration::from_millis(20));
+                sleep(Duration::from_millis(20));
             }
         }
         Ok(())
@@ -105,7 +109,14 @@ impl Lab {
 
     fn start_here(&self, mut nodes: Vec<Node>) -> Result<()> {
         nodes.retain(|node| self.is_here(*node));
-        nodes.iter().try_for_each(|node| self.spawn(*node))?;
+        // Each host shakes hands with its whole cell, and one machine can't do that in time for several cells at once.
+        let at_once = if nodes.len() > CELL_HOSTS { HOSTS_IN_WAVE } else { CELL_HOSTS };
+        for (number, wave) in nodes.chunks(at_once).enumerate() {
+            let mut last_wave = nodes[..number * at_once].iter().rev().take(at_once);
+            last_wave.try_for_each(|node| self.wait_until_serving(*node))?;
+            sleep(if number == 0 { Duration::ZERO } else { BETWEEN_WAVES });
+            wave.iter().try_for_each(|node| self.spawn(*node))?;
+        }
         nodes.iter().try_for_each(|node| self.wait_ready(*node, self.layout.spec.hosts))
     }
 
@@ -115,7 +126,7 @@ impl Lab {
         loop {
             match self.run(&["array", "init"]) {
                 Err(_) if self.layout.spec.placement.is_some() && Instant::now() < deadline => {
-                    std::thread::sleep(Duration::from_millis(200));
+                    sleep(Duration::from_millis(200));
                 }
                 result => return result.map(drop),
             }
@@ -143,7 +154,7 @@ impl Lab {
             while !self.is_ready(node, members) {
                 ensure!(self.is_running(node), "{node} ended as it started: {}", self.last_words(node));
                 ensure!(Instant::now() < deadline, "{node} isn't ready in {READY_LIMIT:?}: {}", self.last_words(node));
-                std::thread::sleep(Duration::from_millis(20));
+                sleep(Duration::from_millis(20));
             }
             Ok(())
         })

@@ -83,16 +83,17 @@ async fn work_on_one_disk_or_one_host_reads_little_of_the_others() {
 #[tokio::test(flavor = "multi_thread")]
 async fn hosts_learn_of_a_new_image_without_reading_all_names_again() {
     let cluster = Cluster::with(|spec| (spec.backend, spec.prewarm) = (Backend::Files, true));
-    let import = |image: &str, count: u64| {
-        cluster.import(image, &random_bytes(count, MIB));
-        let has_all = |host| cluster.metrics(host).sum("blockpool_prewarmed_images") == count as f64;
-        move || wait_until("every host has prewarmed it", || (0..3).all(has_all))
+    let await_images = |count: f64| {
+        let has_all = |host| cluster.metrics(host).sum("blockpool_prewarmed_images") == count;
+        wait_until("every host has prewarmed them", || (0..3).all(has_all))
     };
-    import("first", 1)();
+    cluster.import("first", &random_bytes(1, MIB));
+    await_images(1.0);
     cluster.ok("disk clone vm --from first");
     add_clones_like(&cluster.connect_etcd().await, "vm").await;
-    let (await_second, before) = (import("second", 2), sent_bytes(&cluster));
-    await_second();
+    cluster.import("second", &random_bytes(2, MIB));
+    let before = sent_bytes(&cluster);
+    await_images(2.0);
     let sent = sent_bytes(&cluster) - before;
     assert!(sent < 100 * OTHER_DISKS, "{sent}");
 }
