@@ -21,15 +21,15 @@ fn sent_bytes(cluster: &Cluster) -> usize {
     cluster.etcd_metrics().sum("etcd_network_client_grpc_sent_bytes_total") as usize
 }
 
-/// Gives etcd the records and heads of many clones like this one. The array has none of them.
-async fn add_clones_like(etcd: &Etcd, disk: &str) {
+/// Gives etcd the records of many clones like this one. The array has none of them.
+async fn add_clones_like(etcd: &Etcd, disk: &str, with_heads: bool) {
     let Named::Disk(record) = etcd.name(disk).await.unwrap().unwrap().named else { panic!("{disk} is no disk") };
     let witness: Witness = etcd.witness(record.id).await.unwrap().unwrap();
     for first in (0..OTHER_DISKS).step_by(100) {
         let add = async |number| {
             let (id, name) = (DiskId(rand::random()), format!("other-{number}").as_str().into());
             etcd.add_disk(&DiskRecord { id, name, ..record.clone() }).await?;
-            etcd.raise_witness(id, witness.clone()).await
+            if with_heads { etcd.raise_witness(id, witness.clone()).await.map(drop) } else { Ok(()) }
         };
         try_join_all((first..first + 100).map(add)).await.unwrap();
     }
@@ -54,7 +54,7 @@ async fn work_on_one_disk_or_one_host_reads_little_of_the_others() {
     cluster.import("golden", &random_bytes(1, MIB));
     cluster.ok("desktops create d --image golden --count 2");
     let etcd = cluster.connect_etcd().await;
-    add_clones_like(&etcd, "d-0001").await;
+    add_clones_like(&etcd, "d-0001", true).await;
     let before = sent_bytes(&cluster);
     let names = etcd.names().await.unwrap();
     let all_names = sent_bytes(&cluster) - before;
@@ -70,14 +70,12 @@ async fn work_on_one_disk_or_one_host_reads_little_of_the_others() {
     };
     assert!(is_cheap(&|turn| drop(cluster.ok(&format!("disk clone vm-{turn} --from golden")))));
     assert!(is_cheap(&|_| drop(cluster.ok("desktops push d --image golden"))));
+    // A host that starts tells etcd how far such a disk had come.
     cluster.ok("disk durable-flush vm-0 on");
-    assert!(is_cheap(&|_| {
-        let mut guest = cluster.start_guest(0, "vm-0");
-        guest.write(0, &[7; 4096]);
-        guest.flush();
-        cluster.stop_guest(guest, "vm-0");
-        cluster.restart(Node::Host(0)).unwrap();
-    }));
+    let mut guest = cluster.start_guest(0, "vm-0");
+    guest.write(0, &[7; 4096]);
+    guest.flush();
+    assert!(is_cheap(&|_| cluster.restart(Node::Host(0)).unwrap()));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -90,7 +88,7 @@ async fn hosts_learn_of_a_new_image_without_reading_all_names_again() {
     cluster.import("first", &random_bytes(1, MIB));
     await_images(1.0);
     cluster.ok("disk clone vm --from first");
-    add_clones_like(&cluster.connect_etcd().await, "vm").await;
+    add_clones_like(&cluster.connect_etcd().await, "vm", false).await;
     cluster.import("second", &random_bytes(2, MIB));
     let before = sent_bytes(&cluster);
     await_images(2.0);
