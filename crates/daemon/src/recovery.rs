@@ -4,7 +4,7 @@
 use blockpool_array::notices::{Answer, Call, Daemon, LOOK_EVERY, Notices};
 use blockpool_array::{Array, Error};
 use blockpool_block::{ClusterId, Incarnation};
-use blockpool_cluster::etcd::{Etcd, Roster, host_id};
+use blockpool_cluster::etcd::{Etcd, LiveHost, Roster, host_id};
 use blockpool_cluster::tls::Serial;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -110,10 +110,15 @@ impl Signer {
 
     /// `blockpool forget` signs out a host that may only have been paused or cut off.
     async fn stay(self, mut has_arrived: bool, members: watch::Receiver<Arc<Roster>>) {
-        let mut others = HashMap::new();
+        let (mut others, mut turns) = (HashMap::new(), 0);
         loop {
             sleep(LOOK_EVERY).await;
+            turns += 1;
+            if has_arrived && !needs_look(&members.borrow(), &self.me.name, &others, turns) {
+                continue;
+            }
             let Ok(daemons) = self.notices.signed_in().await else { continue };
+            turns = 0;
             if !has_arrived || !daemons.contains(&self.me) || daemons.iter().any(|daemon| self.supersedes(daemon)) {
                 has_arrived = self.arrive().await.is_ok();
             }
@@ -126,7 +131,7 @@ impl Signer {
     /// since without etcd they would never hear that it has left. And not at the first look, when it may have just left.
     async fn sign_others_in(&self, roster: &Roster, daemons: &[Daemon], before: &Sightings) -> Sightings {
         let mut now = HashMap::new();
-        for live in roster.hosts.iter().filter(|live| !live.member.leaving && live.name != self.me.name) {
+        for live in staying_others(roster, &self.me.name) {
             let (id, name) = (live.member.id, live.name.clone());
             // Only that daemon knows whether it is forwarded, and this answer makes a reopen more careful (R28).
             let daemon = Daemon { name, run: id.run, address: live.address, is_forwarded: true };
@@ -140,6 +145,16 @@ impl Signer {
         }
         now
     }
+}
+
+fn staying_others<'a>(roster: &'a Roster, me: &'a str) -> impl Iterator<Item = &'a LiveHost> {
+    roster.hosts.iter().filter(move |live| !live.member.leaving && live.name != me)
+}
+
+/// A look lists the daemons of all cells. So while this cell's are all signed in, it is made that much less often.
+fn needs_look(roster: &Roster, me: &str, others: &Sightings, turns_since_last: usize) -> bool {
+    turns_since_last >= roster.cell.count()
+        || staying_others(roster, me).any(|live| !matches!(others.get(&live.member.id), Some(Sighting::SignedIn)))
 }
 
 impl Listener {
@@ -170,5 +185,26 @@ impl Listener {
         }
         self.answered = calls;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use blockpool_block::{Cell, HostId, Member};
+
+    #[test]
+    fn a_host_of_a_large_site_lists_its_daemons_rarely_unless_one_of_its_cell_is_missing() {
+        let id = Incarnation { host: HostId(1), run: 1 };
+        let member = Member { id, domain: "rack".into(), memory_bytes: 0, leaving: false, unshared: false };
+        let (address, release) = (([192, 0, 2, 1], 1).into(), Default::default());
+        let hosts = vec![LiveHost { member, name: "other".into(), address, visit: None, release }];
+        let first_look = |splits, sighting: Option<Sighting>| {
+            let roster = Roster { cell: Cell::of(id.host, splits), hosts: hosts.clone() };
+            let others = Sightings::from_iter(sighting.map(|it| (id, it)));
+            (1..).find(|turns| needs_look(&roster, "me", &others, *turns)).unwrap()
+        };
+        assert_eq!([0, 3].map(|splits| first_look(splits, Some(Sighting::SignedIn))), [1, 8]);
+        assert_eq!([None, Some(Sighting::Missed)].map(|sighting| first_look(3, sighting)), [1, 1]);
     }
 }
