@@ -7,7 +7,9 @@ use crate::site::array::Limits;
 use crate::site::hardware::Hardware;
 use crate::site::volumes::Role;
 use crate::site::{Notice, Setup, Site, blocks, machine_of};
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, DiskId, Image, ImageId, Incarnation, Random, Volume, mix};
+use blockpool_block::{
+    BLOCK_BYTES, Block, BlockAddr, CELL_HOSTS, DiskId, Image, ImageId, Incarnation, Random, Volume, mix,
+};
 use blockpool_disk::{ConnectionId, Head, Reply, Request, RequestId};
 use blockpool_host::Input;
 use blockpool_store::Description;
@@ -110,7 +112,9 @@ pub fn measure(hosts: usize, desktops_per_host: usize, trouble: Trouble, seed: u
 
 impl Fleet {
     fn new(hosts: usize, desktops_per_host: usize, seed: u64) -> Fleet {
-        let array = Limits::with_ops(ARRAY_OPS_PER_HOST * hosts as u64);
+        let mut array = Limits::with_ops(ARRAY_OPS_PER_HOST * hosts as u64);
+        // Each cell reads the images for itself.
+        array.bytes_per_second *= hosts.div_ceil(CELL_HOSTS) as u64;
         let (racks, hardware) = ((hosts / 20).max(4), Hardware::ideal());
         let mut fleet = Fleet {
             site: Site::new(Setup { hosts, racks, memory_bytes: 64 << 20, array, hardware, seed, shuffle: 0 }),

@@ -45,7 +45,8 @@ impl Scrape {
             let labels = [("disk", name.to_string()), ("token", token.to_string())];
             family.encode_family(&labels)?.encode_gauge(&waited.as_secs_f64())?;
         }
-        let help = "For each host that is not a member, how many attachments it has; one host of each cell reports a part";
+        let help =
+            "For each host that is not a member, how many attachments it has; one host of each cell reports a part";
         let mut family = page.0.encode_descriptor("blockpool_stranded_attachments", help, None, MetricType::Gauge)?;
         self.stranded.iter().try_for_each(|(name, count)| {
             family.encode_family(&[("attached_host", name.as_str())])?.encode_gauge(&(*count as f64))
