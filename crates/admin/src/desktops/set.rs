@@ -178,8 +178,8 @@ impl Operator {
 
     /// Another command may have been making desktops of these numbers, and a lower count would leave those in no set.
     async fn names_without(&self, set: &str, numbers: &RangeInclusive<u32>) -> Result<NamesThen> {
-        let seen = self.etcd.names_now(&format!("{set}-")).await?;
-        let disks = seen.names.iter().filter(|it| !matches!(it.named, Named::Image(_)));
+        let (names, seen) = self.etcd.names_now(&format!("{set}-")).await?;
+        let disks = names.iter().filter(|it| !matches!(it.named, Named::Image(_)));
         ensure!(!disks.filter_map(|it| number_of(set, &it.name)).any(|it| numbers.contains(&it)), overtaken(set));
         Ok(seen)
     }

@@ -4,8 +4,8 @@
 //! interrupted leaves a claim, and never an export that is half made.
 
 use super::batches::Change;
-use super::client::{count_all, decode, delete, encode, put, unchanged};
-use super::{DesktopSet, Etcd, EtcdError, keys};
+use super::client::{count_all, decode, delete, encode, end_of, put, unchanged};
+use super::{DesktopSet, Etcd, EtcdError, NamesThen, keys};
 use blockpool_block::{DiskId, DiskRecord, Image, ImageId, Volume, VolumeId};
 use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, TxnOp};
 use serde::{Deserialize, Serialize};
@@ -181,7 +181,15 @@ impl Etcd {
 
     /// Those that begin with `prefix`, in alphabetical order.
     pub async fn names_from(&self, prefix: &str) -> Result<Vec<Name>, EtcdError> {
-        self.list(&keys::name(prefix)).await?.iter().map(decode_name).collect()
+        Ok(self.names_now(prefix).await?.0)
+    }
+
+    /// The same, for a change that depends on no name's having been added since.
+    pub async fn names_now(&self, prefix: &str) -> Result<(Vec<Name>, NamesThen), EtcdError> {
+        let (prefix, mut names) = (keys::name(prefix), Vec::new());
+        let take = |stored| decode_name(&stored).map(|name| names.push(name));
+        let revision = self.scan(prefix.clone().into(), end_of(&prefix), false, take).await?;
+        Ok((names, NamesThen { prefix, revision }))
     }
 
     /// Those of these names that are in use, each as of some moment during the call.

@@ -1,9 +1,8 @@
 //! Sets of desktops. A set only says which disks should exist, and on which image. Each disk's own head decides what
 //! may happen to its data.
 
-use super::catalog::decode_name;
-use super::client::{decode, encode, end_of, get, put, unchanged};
-use super::{Etcd, EtcdError, Name, keys};
+use super::client::{decode, encode, get, put, unchanged};
+use super::{Etcd, EtcdError, keys};
 use blockpool_block::ImageId;
 use etcd_client::{Compare, CompareOp};
 use serde::{Deserialize, Serialize};
@@ -34,21 +33,13 @@ impl DesktopSet {
     }
 }
 
-/// The names that began with some prefix, at one moment.
+/// When the names with some prefix were read.
 pub struct NamesThen {
-    pub names: Vec<Name>,
-    prefix: String,
-    revision: i64,
+    pub(super) prefix: String,
+    pub(super) revision: i64,
 }
 
 impl Etcd {
-    pub async fn names_now(&self, prefix: &str) -> Result<NamesThen, EtcdError> {
-        let (prefix, mut names) = (keys::name(prefix), Vec::new());
-        let take = |stored| decode_name(&stored).map(|name| names.push(name));
-        let revision = self.scan(prefix.clone().into(), end_of(&prefix), false, take).await?;
-        Ok(NamesThen { names, prefix, revision })
-    }
-
     pub async fn desktop_set(&self, name: &str) -> Result<Option<DesktopSet>, EtcdError> {
         self.value(&keys::desktop_set(name)).await?.as_ref().map(decode).transpose()
     }
