@@ -3,11 +3,9 @@
 //! etcd spends far more on a request than on a key, and renews leases on the same cores. So a process has one read and one
 //! change of single keys under way at a time, however many disks it works on. What comes meanwhile goes with the next.
 
-use super::client::{GETS_PER_TXN, get};
-use super::{Etcd, EtcdError};
+use super::EtcdError;
 use etcd_client::{Compare, KeyValue, TxnOp};
-use futures::{StreamExt, TryStreamExt, stream};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -16,13 +14,11 @@ use tokio::time::timeout;
 
 /// A batch that takes longer has met more than one silent member, and the next need not wait for it to give up.
 const WAIT_FOR_TURN: Duration = Duration::from_secs(1);
-/// Enough to hide the round trips.
-const LONG_READS_AT_ONCE: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Batches {
-    reads: Arc<Queue<String, Option<KeyValue>>>,
-    changes: Arc<Queue<Change, Option<i64>>>,
+    pub reads: Arc<Queue<String, Option<KeyValue>>>,
+    pub changes: Arc<Queue<Change, Option<i64>>>,
 }
 
 /// A conditional change that concerns one disk alone. Its conditions are judged before its whole batch, so no change with
@@ -34,60 +30,9 @@ pub(super) struct Change {
     pub then: Vec<TxnOp>,
 }
 
-impl Etcd {
-    /// Linearizable, since its batch is sent after the call has begun.
-    pub(super) async fn value(&self, key: &str) -> Result<Option<KeyValue>, EtcdError> {
-        let etcd = self.clone();
-        let send = move |keys: Vec<String>| async move {
-            let distinct = Vec::from_iter(BTreeSet::from_iter(&keys));
-            let outcome = etcd.read(distinct.iter().map(|key| get(key)).collect()).await?;
-            Ok(keys.iter().map(|key| outcome.first(distinct.binary_search(&key).ok()?).cloned()).collect())
-        };
-        self.batches.reads.ask(key.into(), |batch, _| batch.len() < GETS_PER_TXN, send).await
-    }
-
-    /// Those that exist, in order.
-    pub(super) async fn values(&self, keys: &[String]) -> Result<Vec<KeyValue>, EtcdError> {
-        let reads =
-            Vec::from_iter(keys.chunks(GETS_PER_TXN).map(|keys| self.read(keys.iter().map(|key| get(key)).collect())));
-        let outcomes: Vec<_> = stream::iter(reads).buffered(LONG_READS_AT_ONCE).try_collect().await?;
-        Ok(outcomes.into_iter().flat_map(|outcome| outcome.found).flatten().collect())
-    }
-
-    /// Gives the revision that it has made, or else what the key holds. That may be the work of an attempt whose answer
-    /// was lost.
-    pub(super) async fn change(&self, change: Change) -> Result<Result<i64, Option<KeyValue>>, EtcdError> {
-        let etcd = self.clone();
-        let send = move |changes: Vec<Change>| async move {
-            let count = changes.len();
-            let (when, then): (Vec<_>, Vec<_>) = changes.into_iter().map(|it| (it.when, it.then)).unzip();
-            let outcome = etcd.txn(when.concat(), then.concat(), vec![]).await?;
-            Ok(vec![outcome.held.then_some(outcome.revision); count])
-        };
-        if let Some(revision) = self.batches.changes.ask(change.clone(), Change::fits, send).await? {
-            return Ok(Ok(revision));
-        }
-        // The condition that has failed may be another's.
-        self.change_alone(change).await
-    }
-
-    /// The same for a change that may concern others.
-    pub(super) async fn change_alone(&self, change: Change) -> Result<Result<i64, Option<KeyValue>>, EtcdError> {
-        let outcome = self.txn(change.when, change.then, vec![get(&change.key)]).await?;
-        Ok(if outcome.held { Ok(outcome.revision) } else { Err(outcome.first(0).cloned()) })
-    }
-}
-
-impl Change {
-    fn fits(batch: &[Change], next: &Change) -> bool {
-        let size = |change: &Change| change.when.len().max(change.then.len());
-        batch.iter().map(size).sum::<usize>() + size(next) <= GETS_PER_TXN && batch.iter().all(|it| it.key != next.key)
-    }
-}
-
 type Asker<A> = oneshot::Sender<Result<A, EtcdError>>;
 
-struct Queue<R, A> {
+pub(super) struct Queue<R, A> {
     /// By order of arrival.
     waiting: Mutex<BTreeMap<u64, (R, Asker<A>)>>,
     arrivals: AtomicU64,
@@ -102,7 +47,7 @@ impl<R, A> Default for Queue<R, A> {
 
 impl<R: Send + 'static, A: Send + 'static> Queue<R, A> {
     /// `send` answers a batch in order. It runs in a task of its own, so an asker that gives up holds up no other.
-    async fn ask<F: Future<Output = Result<Vec<A>, EtcdError>> + Send>(
+    pub async fn ask<F: Future<Output = Result<Vec<A>, EtcdError>> + Send>(
         self: &Arc<Self>,
         request: R,
         fits: fn(&[R], &R) -> bool,
@@ -179,15 +124,5 @@ mod tests {
             let (_, next) = tokio::join!(timeout(patience, ask(&queue, &sent, 1, 100 * WAIT_FOR_TURN)), next);
             assert_eq!(next, (4, wait));
         }
-    }
-
-    #[test]
-    fn no_batch_changes_a_key_twice_or_outgrows_a_transaction() {
-        let change = |key: usize, ops| Change { key: key.to_string(), when: vec![], then: vec![get(""); ops] };
-        let batch = Vec::from_iter((0..GETS_PER_TXN - 1).map(|key| change(key, 1)));
-        assert_eq!(
-            [(0, 1), (500, 1), (500, 2)].map(|(key, ops)| Change::fits(&batch, &change(key, ops))),
-            [false, true, false]
-        );
     }
 }

@@ -25,6 +25,7 @@ mod readers;
 mod rebuild;
 mod registry;
 mod saves;
+mod single_keys;
 mod upgrade;
 mod vms;
 mod witnesses;
