@@ -83,6 +83,6 @@ fn a_seed_plays_the_same_every_time() {
 
 #[test]
 fn a_fleet_boots_and_drains_while_hosts_fail() {
-    measure(16, Trouble::Crashes, 0).unwrap();
-    measure(16, Trouble::Lapses, 0).unwrap();
+    measure(16, 33, Trouble::Crashes, 0).unwrap();
+    measure(16, 33, Trouble::Lapses, 0).unwrap();
 }
