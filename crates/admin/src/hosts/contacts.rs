@@ -6,7 +6,8 @@ use blockpool_cluster::etcd::{Etcd, HostEntry, LiveHost};
 use blockpool_cluster::links::{HostClient, HostStatus, is_other_version};
 use blockpool_cluster::tls::Credentials;
 use blockpool_disk::{DiskStatus, Head};
-use futures::future::join_all;
+use futures::{StreamExt, stream};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -16,7 +17,9 @@ use tokio::time::timeout;
 
 const FRESH_FOR: Duration = Duration::from_millis(300);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
-/// All hosts are asked at once, so this is what any number of dead ones cost a listing.
+/// One thread shakes hands with them all, and more would take it longer than they are given to answer.
+const HOSTS_AT_ONCE: usize = 256;
+/// This is what so many dead hosts cost a listing.
 pub const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many of a command's disks may work on the array at once, while no host runs.
 const TURNS: usize = 64;
@@ -105,7 +108,8 @@ impl Contacts {
                 answer => (*id, answer),
             }
         };
-        let statuses = join_all(members.iter().map(ask)).await.into_iter().collect();
+        let statuses =
+            stream::iter(Vec::from_iter(members.iter().map(ask))).buffer_unordered(HOSTS_AT_ONCE).collect().await;
         Ok(Survey { hosts, members, statuses })
     }
 
@@ -177,7 +181,13 @@ impl Contacts {
     }
 
     async fn contact(&self, address: SocketAddr) -> Arc<Contact> {
-        self.by_address.lock().await.entry(address).or_default().clone()
+        let mut contacts = self.by_address.lock().await;
+        // The usual limit is 1,024 sockets and files. It is raised only now, since programs that a command runs inherit it.
+        if contacts.len() == HOSTS_AT_ONCE {
+            let files = getrlimit(Resource::Nofile);
+            _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+        }
+        contacts.entry(address).or_default().clone()
     }
 }
 
