@@ -25,7 +25,8 @@ To carry a cause in each reply would have changed every front end, shard and sim
 A slow answer takes the gravest cause that was noted while it was open. It gets the uncharged stretch only if it has been open for half of it, so a quick write doesn't take the blame for a slow read.
 
 Reads from the host's own memory are not counted at all. They are what was read and not waited for, so no path of hits can be forgotten, as that of a disk's own blocks once was.
-On the way it turned out that a disk's own blocks from other hosts counted twice in the host's totals, in the pool and in the disk. The second count has gone.
+On the way it turned out that a disk's own blocks from other hosts counted twice in the host's totals, in the pool and in the disk. The second count has gone, and no test guards that.
+Those totals, which the report's line on reads uses, still count a disk's own blocks that are read ahead. One read of 8 MiB of them from another host counted 20.7 MiB before, and 14.6 MiB now. So some seem to be fetched twice.
 
 By hand, with fio on three hosts: a writer that outran the array had 98% throttling, a disk whose peer was paused had 77% takeover, and a cold reader 60% array.
 
@@ -54,6 +55,7 @@ At first each report ended a period too. A `disk show` in a loop would then have
 | The same | release | 12.02, 10.25 s (−15%) | 10.52, 8.87 s (−16%) |
 | `storm-head --start warm --vary`, 512 MiB | dev | 7.45, 5.91 s (−21%) | 5.77, 4.37 s (−24%) |
 | The same with 1 GiB, so nearly all hits | release | 2.24, 1.51 s (−33%) | 1.38, 0.85 s (−38%) |
+| `storm-head --start warm`, 4 desktops on 2 hosts | release | 0.36, 0.25 s (−30%) | 0.33, 0.23 s (−32%) |
 
 The aim was 15%. The p99 of cold storms just meets that, and the rest doesn't. In each of the first six rows the report's median lacks 1.2 to 1.6 s, whatever the wait, which is about 0.3 ms for each request.
 That fits two waits for a core, the daemon's before it reads and the generator's before it takes the answer. It has not been measured on a quiet machine.
@@ -77,6 +79,7 @@ The tap replaces three atomic additions for each request, which is just what it 
 `Awaited` costs a miss one more output and a look-up, which was not timed.
 
 With 30 days of made-up figures on eight hosts, 40,814 boots in all, a report took 0.26 to 0.35 s, of which the command's own CPU was 0.04 s.
+At 20,000 disks on three hosts, with an array of 200,000 ops/s and 0.1 ms, `report` took 0.07 s and `disk show` 0.2 to 0.3 s. `df` took 9 s, and showed its bar. No report has been timed on 120 hosts.
 
 ## The page
 
