@@ -13,7 +13,7 @@ The difficulty is `burst-wide`. There too each host gets a few ops a second at t
 
 ## The rule
 
-**A host with a batch due may send as fast as it needs, unless every host's answers have just become slower.** It is in `crates/disk/src/policy/floor.rs`.
+**A host with a batch due may send as fast as it needs, unless every host's answers have just become slower.** It is in `crates/disk/src/policy/floor/`.
 
 - The need is what logs all that the host holds in 1.5 s. So the floor sends nothing that wouldn't be sent anyway.
 - A queue is new, and spares nobody. Heartbeats carry how far the quickest answer has risen in each of the last four ticks, on the host where it rose least.

@@ -1,5 +1,7 @@
 # The floor on a full array
 
+[A later page](a-floor-that-backs-off.md) replaces this rule.
+
 ## Problem
 
 [The first floor](a-floor-for-logging.md) left three things open.

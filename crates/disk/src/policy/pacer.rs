@@ -55,8 +55,10 @@ const MOST_WRITERS: f64 = 48.0;
 const MANY_WRITERS: usize = 4;
 /// A batch is cut after one interval, and is late if it is still being written after this many.
 const LATE_INTERVALS: f64 = 1.2;
-/// After this many, a power cut would lose more than is promised.
-const OVERDUE_INTERVALS: u32 = 2;
+/// Where many guests fill the buffers, the floor begins after this many. The share of late hosts has had its chance by then.
+const CROWDED_INTERVALS: f64 = 1.25;
+/// A host that is late after this many has tried for long enough to suspect a full array.
+const SWAMPED_INTERVALS: u32 = 3;
 /// Sending may catch up by this much, since timers are coarse.
 const SLACK: Duration = Duration::from_millis(2);
 /// However slow the array has been, an op delays the next by no more than this.
@@ -133,23 +135,23 @@ impl Pacer {
     }
 
     pub fn tick(&mut self, now: Time, unlogged_bytes: usize) {
-        let is_due = self.oldest_batch(now).is_some_and(|age| age >= self.interval);
+        let is_crowded = self.writers >= MANY_WRITERS;
+        let due_after = self.interval.mul_f64(if is_crowded { CROWDED_INTERVALS } else { 1.0 });
+        let is_due = self.oldest_batch(now) >= Some(due_after);
         let ops = if is_due { unlogged_bytes / OP_BYTES + OPS_AROUND_BATCH * self.batches.len() } else { 0 };
-        let fitting = self.floor.tick(Pace {
+        let pace = Pace {
             needed_ops_per_second: ops as f64 / CATCH_UP.as_secs_f64(),
             mean_seconds: self.mean_seconds,
             idle_seconds: self.idle.seconds(),
             window: self.window_without_floor(now),
-            is_late: self.is_late(now),
-            is_overdue: self.oldest_batch(now).is_some_and(|age| age > self.interval * OVERDUE_INTERVALS),
-        });
-        // The floor's own queue has shrunk the window.
-        self.window = self.window.max(fitting.unwrap_or(0.0).min(GREATEST_WINDOW));
+            is_swamped: self.writers > 0 || self.oldest_batch(now) > Some(self.interval * SWAMPED_INTERVALS),
+            is_crowded,
+            time_of_day: self.idle.time_of_day(now),
+        };
+        self.floor.tick(pace, GREATEST_WINDOW);
         // A gap that was left at a lower pace may last for seconds.
         let (since, ops) = self.gap_since;
-        if let Ok(gap) =
-            Duration::try_from_secs_f64(ops as f64 * self.mean_seconds / self.floor.window(self.mean_seconds))
-        {
+        if let Ok(gap) = Duration::try_from_secs_f64(ops as f64 * self.mean_seconds / self.floor.window()) {
             self.next_send = self.next_send.min(since + gap);
         }
     }
@@ -186,7 +188,7 @@ impl Pacer {
     }
 
     fn window(&self, now: Time) -> f64 {
-        self.window_without_floor(now).max(self.floor.window(self.mean_seconds).min(GREATEST_WINDOW))
+        self.window_without_floor(now).max(self.floor.window())
     }
 
     fn window_without_floor(&self, now: Time) -> f64 {
