@@ -81,6 +81,12 @@ pub enum FolderOp {
     Room,
     /// Gives `Reserve`.
     Reserve(ReserveOp),
+
+    /// Like `Create`, and then deletes the empty file `old`. While that is there, one rename does both. No host asks
+    /// another for this: see [`FolderOp::for_any_release`].
+    CreateFrom { folder: Folder, file: FileName, old: FileName },
+    /// Succeeds if the server has the folder. It is the cheapest request that a hung folder leaves unanswered.
+    Find { folder: Folder },
 }
 
 /// The *reserve* is files that only hold room, for work that must go on when the array is full (D6). No data depends on
@@ -176,7 +182,9 @@ impl FolderOp {
             }
             RemoveFolder { folder }
             | ListFiles { folder }
+            | Find { folder }
             | Create { folder, .. }
+            | CreateFrom { folder, .. }
             | Write { folder, .. }
             | Flush { folder, .. }
             | Read { folder, .. }
@@ -188,11 +196,16 @@ impl FolderOp {
         }
     }
 
+    /// A request that the previous release knows too, and that differs only by the file that it leaves behind.
+    pub fn for_any_release(self) -> FolderOp {
+        if let FolderOp::CreateFrom { folder, file, .. } = self { FolderOp::Create { folder, file } } else { self }
+    }
+
     /// Whether it changes nothing, so that a driver may repeat it.
     pub fn only_looks(&self) -> bool {
         use FolderOp::*;
-        let is_about_a_file = matches!(self, Read { .. } | ReadBack { .. } | Length { .. });
-        is_about_a_file
+        let is_about_one_name = matches!(self, Read { .. } | ReadBack { .. } | Length { .. } | Find { .. });
+        is_about_one_name
             || matches!(
                 self,
                 ListFolders | ListFiles { .. } | ReadHead { .. } | ConfirmHead { .. } | Room | Reserve(ReserveOp::Look)

@@ -127,7 +127,7 @@ impl BackgroundIo {
                 Probe::Marker => Probed::Volume(array.probe().await),
                 Probe::Volume(volume) => Probed::Volume(array.read(volume, 0, BLOCK_BYTES).await.map(drop)),
                 Probe::Folder(disk) => {
-                    Probed::Folder(array.folder(FolderOp::ListFiles { folder: Folder::Disk(*disk) }).await)
+                    Probed::Folder(array.folder(FolderOp::Find { folder: Folder::Disk(*disk) }).await)
                 }
                 Probe::Room => Probed::Folder(array.folder(FolderOp::Room).await),
             };

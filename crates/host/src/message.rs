@@ -40,8 +40,13 @@ impl Message {
 
 /// The first level that can read this message of the log, with all that is nested in it.
 fn level_of(message: &blockpool_disk::Message) -> u32 {
-    use blockpool_disk::Message as Log;
+    use blockpool_block::FolderOp::{CreateFrom, Find};
+    use blockpool_disk::message::{Errand, Message as Log, Question};
     match message {
+        // No host asks another for these yet.
+        Log::Ask { question: Question::Errand(Errand::Folder(CreateFrom { .. } | Find { .. })), .. } => {
+            Release::FIRST_LEVEL + 1
+        }
         Log::Append(..)
         | Log::Mark { .. }
         | Log::Held(..)

@@ -32,7 +32,11 @@ impl Io for Counted {
             _ if purpose <= Purpose::Takeover => 5,
             FolderOp::Write { .. } | FolderOp::Read { .. } if purpose == Purpose::Upkeep => 2,
             FolderOp::Write { .. } => 0,
-            FolderOp::Create { file, .. } | FolderOp::Delete { file, .. } if file.ends_with(".counted") => 4,
+            FolderOp::Create { file, .. } | FolderOp::CreateFrom { file, .. } | FolderOp::Delete { file, .. }
+                if file.ends_with(".counted") =>
+            {
+                4
+            }
             _ => 3,
         };
         let mut ops = self.ops.get();

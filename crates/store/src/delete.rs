@@ -10,30 +10,24 @@ use crate::io::{Io, Purpose};
 use crate::position::{Epoch, Position};
 use crate::view::View;
 use blockpool_block::{DiskId, Folder, FolderOp};
-use futures::future::join;
 use std::collections::BTreeSet;
 
 /// Records a position that counts outside its segment (D3), and deletes the record that it `replaces`.
 ///
-/// A record is an empty file, so this takes two ops and no space.
+/// A record is an empty file, so this takes one op and no space. An old one that stays does no harm, and goes with the
+/// unneeded files.
 pub async fn record(io: &impl Io, disk: DiskId, counted: Position, replaces: Option<Position>) -> Result<()> {
     let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Logging };
-    files.create(File::Record(counted)).await?;
-    if let Some(old) = replaces.filter(|old| *old < counted) {
-        delete_record(io, disk, old).await;
+    match replaces.filter(|old| *old < counted) {
+        Some(old) => files.create_from(File::Record(counted), File::Record(old)).await,
+        None => files.create(File::Record(counted)).await,
     }
-    Ok(())
-}
-
-/// For a record that a later one has replaced. One that stays does no harm, and goes with the unneeded files.
-pub async fn delete_record(io: &impl Io, disk: DiskId, old: Position) {
-    _ = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Logging }.delete(File::Record(old)).await;
 }
 
 /// The position that counts, if this op makes its [`record`].
 pub fn recorded_by(op: &FolderOp) -> Option<(DiskId, Position)> {
-    let FolderOp::Create { folder: Folder::Disk(disk), file } = op else { return None };
-    let File::Record(position) = File::parse(file)? else { return None };
+    let (FolderOp::Create { folder, file } | FolderOp::CreateFrom { folder, file, .. }) = op else { return None };
+    let (Folder::Disk(disk), File::Record(position)) = (folder, File::parse(file)?) else { return None };
     (!position.is_rescue()).then_some((*disk, position))
 }
 
@@ -46,8 +40,7 @@ pub async fn begin_epoch(io: &impl Io, disk: DiskId, epoch: Epoch) -> Result<()>
 /// Notes that the epoch has had a record, after its first.
 pub async fn record_epoch(io: &impl Io, disk: DiskId, epoch: Epoch) -> Result<()> {
     let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Logging };
-    let (made, deleted) = join(files.create(File::Epoch(epoch)), files.delete(File::Begun(epoch))).await;
-    made.and(deleted)
+    files.create_from(File::Epoch(epoch), File::Begun(epoch)).await
 }
 
 /// S11, for the owner of `epoch` once its rename has landed. Gives the number of files deleted.

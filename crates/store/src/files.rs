@@ -98,6 +98,11 @@ impl<I: Io> Files<'_, I> {
         self.ask(file.into().name(), |folder, file| FolderOp::Create { folder, file }).await.map(drop)
     }
 
+    /// Both files are empty.
+    pub async fn create_from(self, file: File, old: File) -> Result<()> {
+        self.ask(file.name(), |folder, file| FolderOp::CreateFrom { folder, file, old: old.name() }).await.map(drop)
+    }
+
     pub async fn delete(self, file: impl Into<File>) -> Result<()> {
         self.delete_name(file.into().name()).await
     }

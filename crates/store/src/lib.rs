@@ -67,8 +67,7 @@ pub use codec::Codec;
 pub use counted::{Records, find_records, has_holder_stopped, has_passed_rescue, is_end_exported, open_counted};
 pub use cut::Cut;
 pub use delete::{
-    begin_epoch, delete_record, delete_unneeded, delete_unneeded_but_rescues, record, record_epoch, recorded_by,
-    undo_deletes,
+    begin_epoch, delete_unneeded, delete_unneeded_but_rescues, record, record_epoch, recorded_by, undo_deletes,
 };
 pub use description::{Change, Description, Home};
 pub use end::{End, all_files, find_end, lacks, latest_epoch, proof_of};

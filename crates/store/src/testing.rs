@@ -189,6 +189,11 @@ impl State {
                 return Ok(FolderReply::Files(self.folder(folder)?.files.keys().cloned().collect()));
             }
             FolderOp::Create { folder, file } => _ = self.folder(folder)?.files.entry(file).or_default(),
+            FolderOp::CreateFrom { folder, file, old } => {
+                let Directory { files, .. } = self.folder(folder)?;
+                files.remove(&old);
+                files.entry(file).or_default();
+            }
             FolderOp::Write { folder, file, offset, payload } => {
                 self.write(folder, &file, offset, to_blocks(payload))?
             }
@@ -208,6 +213,7 @@ impl State {
                 let kept = self.file(Folder::Disk(disk), &file)?.clone();
                 self.folders.entry(Folder::GivenUp(disk)).or_default().files.insert(file, kept);
             }
+            FolderOp::Find { folder } => _ = self.folder(folder)?,
             FolderOp::Close { .. } => {}
             FolderOp::Reserve(op) => return self.use_reserve(op),
             FolderOp::Room => {

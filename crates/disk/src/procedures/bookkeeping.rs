@@ -13,7 +13,7 @@ use std::time::Duration;
 const RECORD_WITHIN: Duration = Duration::from_secs(4);
 
 /// A failover doesn't wait longer than this for a folder that takes no new file.
-const BEGIN_WITHIN: Duration = Duration::from_millis(500);
+pub(crate) const BEGIN_WITHIN: Duration = Duration::from_millis(500);
 /// Only a copy of the folder needs that file, and thousands of disks may lack it on a full array.
 const BEGIN_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
@@ -77,10 +77,11 @@ pub(crate) async fn record(disk: Disk, epoch: Epoch) {
         let (array, id) = (Array::of(&disk), disk.id());
         // A drain looks for itself (D2).
         let is_flushed = disk.state().switches().makes_flushes_durable();
-        let (mut recorded, is_broken) = join(blockpool_store::record(&array, id, counted.position(), None), async {
-            is_flushed && counted.view.lacks_earlier_segment(&array).await
-        })
-        .await;
+        let (mut recorded, is_broken) =
+            join(blockpool_store::record(&array, id, counted.position(), replaces), async {
+                is_flushed && counted.view.lacks_earlier_segment(&array).await
+            })
+            .await;
         if recorded.is_ok() && replaces.is_none() {
             recorded = blockpool_store::record_epoch(&array, id, epoch).await;
         }
@@ -90,18 +91,13 @@ pub(crate) async fn record(disk: Disk, epoch: Epoch) {
             continue;
         }
         drop(shown.take());
-        let replaced = replaces.replace(counted.position());
-        backoff = Backoff::default();
+        (replaces, backoff) = (Some(counted.position()), Backoff::default());
         if is_broken {
             let broken = counted.view.checkpoint();
             disk.change(|state| state.owner_of(epoch).map(|it| it.broken_trail = it.broken_trail.max(Some(broken))));
             disk.until(|state| (marks(state)?.counted().view.checkpoint() != broken).then_some(())).await;
         } else {
             note();
-        }
-        // No flush waits for this.
-        if let Some(old) = replaced.filter(|old| *old < counted.position()) {
-            blockpool_store::delete_record(&array, id, old).await;
         }
     }
 }
@@ -110,13 +106,16 @@ pub(crate) async fn record(disk: Disk, epoch: Epoch) {
 pub(crate) async fn sweep(disk: Disk, epoch: Epoch) {
     let (mut backoff, mut shown) = (Backoff::default(), None);
     loop {
-        let next = disk.until(|state| {
+        let next = disk.when_due(|state| {
             let mut counted = marks(state)?.counted();
             if planted!(DeleteOnFlush) {
                 counted = marks(state)?.newest();
             }
             let is_damaged = state.troubles.is_damaged();
-            (state.serving()?.swept != Some(counted.view.checkpoint()) && !is_damaged).then(|| counted.view.clone())
+            let owner = state.serving().filter(|it| it.swept != Some(counted.view.checkpoint()) && !is_damaged)?;
+            // A guest's start is the array's busiest time, and this can wait for the first checkpoint, or for the close.
+            let can_wait = owner.is_base_swept && counted.view.checkpoint().epoch() != epoch && state.waiters == 0;
+            Some((if can_wait { state.idle_from(&disk)? } else { Time::default() }, counted.view.clone()))
         });
         let counted = next.await;
         let base = base_that_lacks_writes(&disk.state());

@@ -16,8 +16,8 @@ use crate::state::owner::Owner;
 use crate::state::stream::Stream;
 use crate::state::watch::NOTICE;
 use blockpool_block::{AttachmentChange, Attachments, FolderOp, Incarnation, SessionId, Standing, TICK};
-use blockpool_store::Epoch;
-use futures::future::join;
+use blockpool_store::{Epoch, Position};
+use futures::future::{OptionFuture, join3};
 
 /// What the next head is to say.
 struct Plan {
@@ -88,8 +88,14 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
             disk.state().carry_doubts(head.epoch, next.epoch);
         }
         if next.owner().is_some() {
-            let (copied, is_begun) = join(copy(disk, &head, &next, log), bookkeeping::begin(disk, next.epoch)).await;
-            disk.change(|state| state.owner_of(next.epoch).map(|owner| owner.is_begun = is_begun));
+            let open_base = OptionFuture::from((head.tenure == Tenure::Closed).then(|| open_early(disk, next.base)));
+            let (copied, is_begun, _) =
+                join3(copy(disk, &head, &next, log), bookkeeping::begin(disk, next.epoch), open_base).await;
+            disk.change(|state| {
+                let owner = state.owner_of(next.epoch)?;
+                (owner.is_begun, owner.is_base_swept) = (is_begun, head.tenure == Tenure::Closed && !head.needs_upkeep);
+                Some(())
+            });
             copied?;
         }
         Ok::<Head, CommandError>(next)
@@ -107,6 +113,11 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
     tracing::debug!(disk = disk.id().0, epoch = next.epoch.number, tenure = ?next.tenure, "changed the head");
     spread(disk, &head, &next);
     refusal.map_or(Ok(next), Err)
+}
+
+/// A closed disk's base is mostly one header, which the first request would otherwise wait for.
+async fn open_early(disk: &Disk, base: Position) {
+    disk.io.within(bookkeeping::BEGIN_WITHIN, Box::pin(array::open(disk, base))).await;
 }
 
 /// S15. The next attempt goes on from the notice.

@@ -47,6 +47,8 @@ pub(crate) struct Owner {
     pub owes_room: bool,
     /// The folder has had the file that says that this epoch has no record yet.
     pub is_begun: bool,
+    /// The head before was closed with no work left, so only its empty files are unneeded.
+    pub is_base_swept: bool,
     /// The checkpoint for which S11 has last been carried out.
     pub swept: Option<Position>,
     /// The content of blocks that the log lacks and that writes cover in part.
@@ -114,6 +116,7 @@ impl Owner {
             job_committed_at: None,
             owes_room: false,
             is_begun: false,
+            is_base_swept: false,
             swept: None,
             bases: BTreeMap::new(),
             question: None,

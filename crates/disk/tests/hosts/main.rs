@@ -9,6 +9,7 @@ mod rig;
 mod attachments;
 mod cached_reads;
 mod closed_readers;
+mod costs;
 mod damage;
 mod failing_array;
 mod fences;

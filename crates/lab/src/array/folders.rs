@@ -45,14 +45,19 @@ pub(super) async fn serve(stream: TcpStream, array: Arc<Array>, is_metered: bool
 }
 
 async fn run_with_faults(array: &Arc<Array>, op: FolderOp) -> FolderResult {
-    use FolderOp::{Create, KeepGivenUp, MakeDraft, Publish, Write};
+    use FolderOp::{Create, CreateFrom, KeepGivenUp, MakeDraft, Publish, Write};
     let (path, aspect) = (path_of(array, &op), work_of(&op).aspect());
     array.wait_while_hung(&path, aspect).await;
     if array.has_fault(MountFault::Fail, &path, aspect) {
         return Err(FolderError::Failed("Input/output error".to_owned()));
     }
     let is_full = array.has_fault(MountFault::Full, &path, aspect);
-    if is_full && matches!(op, Create { .. } | Write { .. } | MakeDraft { .. } | Publish { .. } | KeepGivenUp { .. }) {
+    if is_full
+        && matches!(
+            op,
+            Create { .. } | CreateFrom { .. } | Write { .. } | MakeDraft { .. } | Publish { .. } | KeepGivenUp { .. }
+        )
+    {
         return Err(FolderError::Full);
     }
     match run(array, op).await? {

@@ -49,6 +49,10 @@ impl Folders {
             FolderOp::ListFiles { folder: Folder::GivenUp(_) } => return Err(FolderError::Missing),
             FolderOp::ListFiles { .. } => return Ok(FolderReply::Files(files.keys().cloned().collect())),
             FolderOp::Create { file, .. } => _ = files.entry(file).or_default(),
+            FolderOp::CreateFrom { file, old, .. } => {
+                files.remove(&old);
+                files.entry(file).or_default();
+            }
             FolderOp::Delete { file, .. } => _ = files.remove(&file),
             FolderOp::Rename { file, to, .. } => _ = files.remove(&file).map(|file| files.insert(to, file)),
             FolderOp::Write { file, offset, payload, .. } => {

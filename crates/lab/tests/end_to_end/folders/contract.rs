@@ -121,6 +121,7 @@ impl Machines {
         self.a_disk_appears_and_goes_in_one_step();
         self.files_read_as_they_were_written();
         self.a_read_back_follows_the_name();
+        self.a_file_replaces_another_whether_that_is_there_or_not();
         self.what_is_given_up_is_kept();
         self.bad_requests_change_nothing();
         self.one_swap_wins_and_every_machine_sees_that(rounds);
@@ -178,6 +179,21 @@ impl Machines {
         self.run(1, [delete(disk, "a"), delete(disk, "a")]);
         assert_eq!(self.ask(0, read_back(disk, "a", 0..1)), Err(FolderError::Missing));
         assert_eq!(self.files(0, Folder::Disk(disk)), [""; 0]);
+    }
+
+    fn a_file_replaces_another_whether_that_is_there_or_not(&self) {
+        let disk = self.new_disk();
+        let folder = Folder::Disk(disk);
+        let replace = |old: &str, file: &str| CreateFrom { folder, file: file.into(), old: old.into() };
+        self.run(0, [create(disk, "a"), replace("a", "b"), replace("a", "b")]);
+        assert_eq!(self.files(1, folder), ["b"]);
+        self.run(1, [delete(disk, "b")]);
+        self.run(0, [replace("b", "c")]);
+        assert_eq!(self.files(1, folder), ["c"]);
+        self.run(1, [Find { folder }]);
+        self.run(0, [RemoveFolder { folder }]);
+        assert_eq!(self.ask(1, Find { folder }), Err(FolderError::Missing));
+        assert_eq!(self.ask(0, replace("c", "d")), Err(FolderError::Missing));
     }
 
     fn what_is_given_up_is_kept(&self) {

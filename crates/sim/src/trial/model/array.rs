@@ -47,7 +47,9 @@ impl Array {
     /// Whether another host has made the same change before.
     pub fn is_copy(&mut self, host: Incarnation, op: &FolderOp) -> bool {
         let (folder, file, change) = match op {
-            FolderOp::Create { folder, file } => (folder, file, Change::Create),
+            FolderOp::Create { folder, file } | FolderOp::CreateFrom { folder, file, .. } => {
+                (folder, file, Change::Create)
+            }
             FolderOp::Write { folder, file, offset, .. } => (folder, file, Change::Write { offset: *offset }),
             FolderOp::Rename { folder, file, .. } => (folder, file, Change::Rename),
             FolderOp::Delete { folder, file } => (folder, file, Change::Delete),
@@ -58,6 +60,10 @@ impl Array {
 
     /// `is_heard` says whether the host will get the result.
     pub fn apply(&mut self, dice: &mut Dice, host: Incarnation, op: FolderOp, is_heard: bool) -> FolderResult {
+        if let FolderOp::CreateFrom { folder, file, old } = op {
+            self.apply(dice, host, FolderOp::Create { folder, file }, is_heard)?;
+            return self.apply(dice, host, FolderOp::Delete { folder, file: old }, is_heard);
+        }
         if let (Some(written), FolderOp::Create { folder, file }) = (&self.written, &op)
             && written.file(*folder, file).is_none()
         {

@@ -1,0 +1,35 @@
+//! What a guest's start and its batches ask of the array.
+
+use crate::rig::Rig;
+use std::time::Duration;
+
+#[test]
+fn a_start_takes_four_ops_in_three_round_trips() {
+    const ROUND_TRIP: Duration = Duration::from_millis(100);
+    let mut rig = Rig::of(3);
+    let disk = rig.create();
+    rig.run(40);
+    rig.path_delays.insert(1, ROUND_TRIP);
+    let (began, ops) = (rig.now, rig.array.ops());
+    let guest = rig.attach(1, disk);
+    rig.write(guest, 0, 1);
+    rig.assert_written(guest, 0, 1);
+    let took = rig.now.since(began);
+    rig.run(3);
+    assert_eq!((rig.array.ops() - ops, took.div_duration_f64(ROUND_TRIP) as u32), (4, 3));
+}
+
+#[test]
+fn a_small_batch_takes_a_write_a_read_back_and_a_record() {
+    let mut rig = Rig::of(3);
+    let disk = rig.create();
+    let guest = rig.attach(0, disk);
+    let ops = (0..4).map(|block| {
+        let before = rig.array.ops();
+        rig.write(guest, block, 1);
+        rig.run(6);
+        rig.array.ops() - before
+    });
+    // The first batch makes its segment, and the host looks at the reserve now and then.
+    assert_eq!(ops.min(), Some(3));
+}
