@@ -177,7 +177,7 @@ impl Paths {
         }
         if tries.is_race {
             let is_won = path != Path::Own && now.since(tries.began) * BY_FAR <= self.slow_answer;
-            (self.wins, self.next_race_at) = if is_won { (self.wins + 1, now) } else { (0, self.next_race_at) };
+            (self.wins, self.next_race_at) = if is_won { (self.wins + 1, now) } else { (0, now + RACE_EVERY) };
         }
         let Path::Through(helper) = path else {
             self.detour.take_if(|detour| tries.began >= detour.since);
