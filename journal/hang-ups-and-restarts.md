@@ -36,3 +36,27 @@ The daemon hung up first, logged for half a second, and then had a peer take ove
 The next daemon then does what it does after a crash, but waits for no lease. The extra peer costs a stall of its own, as long as a change of peer. Without N + 1 other hosts, or with N = 0 or 4, a host logs its backlog after hanging up, as before.
 
 The simulator's operator took every host that had left for one with a rescue file. In one of 1,500 trials all three peers crashed after such a handover, and it never reopened that disk. It now does.
+
+| Longest stall of the host's own guests, s | Orderly | Crash |
+|---|---|---|
+| Virtual time, 64 MiB dirty, an array of 200 ops a second | 0.13, after 0.24 for the extra peer | 1.16 |
+| Real processes, 51 MiB dirty, a full array: a reader | 1.3, 1.3, 1.6, 1.6, 2.4, 3.6 | 2.0, 2.5 |
+| The same: writers whose buffers are full | 3.0, 3.1, 3.5, 3.7, 6.3, 6.8 | 3.0, 4.2 |
+
+The real runs are of a build with assertions, at a load average of 100 to 130 on 32 cores. **They don't show that a restart is never worse.** Two of six were, and I have the takeovers' times only of two good ones.
+There the daemon ended 0.5 s after hanging up, mostly to close the reader's idle disk. The next one's takeovers took 1.0 to 1.6 s in the array's queue, which hides the lease that a crash waits for.
+A writer with full buffers probably gets no room between the two takeovers, since each drops the batch that is under way. Giving idle disks an extra peer too would save the 0.4 s, and was not built.
+
+## A rack fails at the peak
+
+`scripts/measure-targets` has the rows: 267 desktops on 16 hosts, of which four fail together for 7 s. One run each, of the same build on the same busy machine.
+
+| Row | The others' longest stall, s | Their p99 wait, s |
+|---|--:|--:|
+| `racks`, with no fault | 0.67 | 41.0 |
+| `rack-kill` | 0.95 | 39.6 |
+| `rack-pause` | 1.08 | 27.5 |
+| `rack-slow` | **3.41** | 35.1 |
+
+The waits are mostly for a processor, so they say nothing about the aim of 1.2 times. That needs a quiet machine.
+The slow rack misses the aim of 3 s, and has not been traced. Its hosts run for 20 ms in every 520, so they never count as silent, and a request that needs several answers from them waits half a second for each.

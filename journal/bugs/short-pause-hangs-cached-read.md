@@ -10,3 +10,5 @@
 
 **Fix.** The cause was rather that a silent home's asks go to the next, and never come back. Now a guest's host asks the page's home again each second. A lookup by fingerprint is still made only once,
 so a block that only a paused host has, under another name, still waits for the array. No test shows that. The script of this name failed before, as did `a_read_that_hangs_at_the_array_…`.
+
+**A wrong first version.** A guest waited for the repeated ask even after the array had failed its block, and there always was one. Four of 3,000 trials were stuck. Now such an ask holds nobody.
