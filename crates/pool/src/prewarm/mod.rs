@@ -12,7 +12,6 @@ mod round;
 
 use crate::image::Images;
 use crate::message::{ImageList, Message};
-use crate::prefetch::Progress;
 use crate::services::Services;
 use blockpool_block::{Store, Time};
 use boots::Boots;
@@ -69,11 +68,9 @@ impl Prewarmer {
     }
 
     /// A guest here has read an image.
-    pub fn note_read(&mut self, now: Time, reader: u64, is_miss: bool, progress: Progress) {
-        match progress {
-            Progress::None => {}
-            Progress::Further => self.boots.quiet.await_boot(now, reader),
-            Progress::Ended => self.boots.quiet.end_boot(now, reader),
+    pub fn note_read(&mut self, now: Time, is_miss: bool, is_on_trace: bool) {
+        if is_on_trace {
+            self.boots.quiet.await_boot(now);
         }
         self.boots.quiet.put_off(now, if is_miss { AFTER_MISS } else { AFTER_HIT });
     }

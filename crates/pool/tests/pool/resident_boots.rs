@@ -213,30 +213,12 @@ fn a_host_pulls_nothing_while_its_guest_boots() {
 fn a_host_pulls_nothing_in_the_pauses_of_a_boot() {
     let (mut cluster, boot) = with_two_boots(1 << 15);
     for part in boot.chunks(100) {
-        assert_eq!(cluster.bed.hosts[0].pool.stats().resident_bytes, 0);
         cluster.boot(0, 1, part);
         cluster.list(&[0, 2], &[], 5 * SECOND);
     }
+    assert_eq!(cluster.bed.hosts[0].pool.stats().resident_bytes, 0);
     cluster.bed.run_for(10 * SECOND);
     cluster.assert_on_all_hosts(2, &boot);
-}
-
-#[test]
-fn a_host_pulls_as_soon_as_the_last_of_its_guests_has_booted() {
-    let (mut cluster, boot) = with_two_boots(1 << 15);
-    let other = boot_from(64);
-    cluster.save_trace(9, &other);
-    let (begun, rest) = boot.split_at(100);
-    cluster.booted = image(2);
-    cluster.boot(0, 2, begun);
-    cluster.booted = image(0);
-    cluster.boot(0, 1, &boot);
-    cluster.list(&[9], &[], 3 * SECOND);
-    assert_eq!(cluster.bed.hosts[0].pool.stats().resident_bytes, 0);
-    cluster.booted = image(2);
-    cluster.boot(0, 2, rest);
-    cluster.bed.run_for(SECOND);
-    cluster.assert_on_all_hosts(9, &other);
 }
 
 #[test]
