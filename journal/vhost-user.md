@@ -57,6 +57,18 @@ A ring's page is marked in a migration's log before and after each store. A chan
 - The daemon may be the last to unmap an ended guest's memory, and then has to free it. A thread does that.
 - QEMU replaces a region by removing it and adding others, while the guest runs. So a removed one stays until the next message of another kind.
 
+## What it gains
+
+These are waits in seconds for `warm-boots --sample 8 --reads-only --desktops 1`, three runs in turn. The build was a debug one, and the 32 cores had a load of 115, so they are rough.
+
+| `--through` | Wait | Median read, µs |
+|---|---|---|
+| `qemu`, over NBD | 0.86, 1.20, 0.90 | 62, 87, 73 |
+| `vhost-user` | 0.55, 0.35, 0.54 | 42, 20, 48 |
+| `page-cache` | 0.37, 0.25, 0.32 | 24, 20, 25 |
+
+So there it missed its target, which is 0.9 of the page cache's wait. In a profile of eight boots, the threads for hits spent 40% of their time in the kernel and 17% copying. No function of the rings took over 3%.
+
 ## What it costs
 
 A thousand idle devices, each with 4 GiB of memory and one started ring, added no thread but the one that unmaps, under 3 MiB, and four descriptors each. The daemon took 0.6% of a core with them, and 0.4% without.
