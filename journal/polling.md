@@ -90,6 +90,21 @@ So a write waited for up to 31 hits of its own guest, and for the batches of all
 Now hits queue by connection, and the driver replays eight between its turns. Only a connection's own miss still waits for them, since prefetch follows its reads in order.
 Within a turn, replies and acknowledgements are also sent before the driver takes what the array and the bulk lane have brought. I have not measured that by itself.
 
+## All of it, against 0.3.0
+
+Three runs in turn of 413b4366 and b1aa4b66, which also has other changes to prefetch. Only the third pair was quiet: the others each lost 29 to 47 s to stolen cores.
+
+| | 413b4366 | b1aa4b66 | Ratio of the medians; of the quiet pair | At 539dd903 | Target |
+|---|---|---|--:|--:|--:|
+| `restart-alike`, p99 wait, s | 6.36, 2.72, 2.57 | 1.06, 1.59, 1.07 | 0.39; 0.42 | 0.53 | 0.45 |
+| Its CPU for a request, µs | 285, 188, 167 | 104, 123, 102 | 0.55; 0.61 | | |
+| `boots`, p99 wait, s | 6.39, 9.44, 6.40 | 3.93, 4.55, 3.23 | **0.61; 0.51** | 0.49 | 0.5 |
+| The writes in that, s | 0.61, 0.83, 0.58 | 0.68, 0.76, 0.54 | 1.11; 0.93 | 1.36 | 1 |
+| Its CPU for a request, µs | 49, 65, 48 | 73, 77, 64 | **1.49; 1.33** | | |
+
+The boots' writes are about as fast as 0.3.0's again. I put that down to the hits that they no longer wait for, but did not measure that change by itself.
+**The 33 boots as a whole gained nothing,** and these runs can't rule out a loss. Their reads are on threads that don't poll.
+
 ## Wrong guesses
 
 - I expected polling to take 45 µs off each of a boot's reads. The typical one got 12 µs slower, and only the slower ones gained. Without polling it took 60 µs, which is less than two wake-ups.
