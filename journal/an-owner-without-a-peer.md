@@ -28,9 +28,10 @@ At first each read needed both, which broke P44 and P45.
 | Believe whichever answers | An owner that was cut off during a takeover believes an array or an etcd that has gone back since (P11, P12) |
 | Demand a seal, or proof of the owner's death | Its disks wait for an operator again |
 | A lease of some seconds | A clock that stands still allows old reads for that long (P21) |
-| **Believe either while the watch is unbroken** | Chosen |
+| Believe either while the watch is unbroken | Chosen at first. It [gave old reads beside a copy of etcd](bugs/lone-owner-believes-etcd-beside-copy.md) |
+| **Believe the array while the watch is unbroken** | Chosen. Cached reads wait while the array is down |
 
-The owner asks both every 0.7 s, and for each read. Its *watch* begins when both confirm its head. It breaks when one denies that, or when 2.7 s pass with no confirmation.
+The owner asks both every 0.7 s, and the array for each read. Its *watch* begins when both confirm its head. It breaks when one denies that, or when 2.7 s pass with no confirmation.
 A taker that can't seal the owner first renames the head to a *notice*, which nobody serves. It goes on only if both still have that 3 s later. So an unbroken watch would have met the notice.
 A third host finds the notice and waits too, which is what the first plan lacked. A notice is a lone head whose owner has run 0, so the format is the same.
 

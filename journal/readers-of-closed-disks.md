@@ -26,7 +26,7 @@ At first it did, as under S15, and cached reads went on while the array hung. Th
 There the taker uses a copy of etcd, so its notice never reaches the reader's, and the reader's mount hangs. Neither model had a second etcd. This one has now, and finds it as `etcd_confirms`.
 
 That reader sees just what it sees in `backup-hangs-while-array-is-down`: a silent array, and an etcd that has its head. So that stays a known issue. Only every host's word could tell the two apart,
-and a backup would stop at its next uncached block anyway. A lone owner does believe etcd alone, and [has the same weakness](bugs/lone-owner-believes-etcd-beside-copy.md).
+and a backup would stop at its next uncached block anyway. A lone owner [had the same weakness](bugs/lone-owner-believes-etcd-beside-copy.md).
 
 ## Why there is no lease
 
@@ -39,7 +39,6 @@ With one question after each read, such a raise does harm only if a witness also
 - A host's first read writes etcd's entry, and so does its last reader's end.
 - While it watches, it asks each witness every 0.7 s. That ends a minute after the last read, unless etcd is down. A reader that has been idle for longer when an outage begins still waits.
 - The list names eight hosts, since each reads the whole entry. With more, or with one that has died, the next takeover waits 3 s. With living ones it takes a round trip and two more writes to etcd: 24 ms and not 19, in virtual time.
-- A lone owner's reads now also ask etcd only once the array is 0.2 s late.
 
 ## A wrong first draft
 

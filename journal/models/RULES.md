@@ -60,7 +60,7 @@ and one at a time for each block. A checkpoint points to the volume only after t
 Such a checkpoint comes to count as the base of the next head.
 
 **S15. An owner without a peer.** A log with no writes may go to an owner alone. That takes no writes and has no lease, and only the base counts there, as in S14.
-So a taker may also go on from the base, with no seal. The watch and the notice depend on time, so they are [simulated](../an-owner-without-a-peer.md) and not in the model.
+So a taker may also go on from the base, with no seal. It first keeps a notice for longer than a gap in the owner's watch, which is that of S18: the array alone confirms a read, and etcd alone confirms nothing.
 
 **S16. Spare copies.** A peer may write its whole log to files of its own at any time, without a seal. Such a copy needs no other file, and stands in for no holder.
 A reopen lays a whole copy over the folder's end if the copy is of the head's epoch and has a later write than the end. Of several, it takes the one that reaches furthest.

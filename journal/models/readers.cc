@@ -1,9 +1,11 @@
 // An explicit-state model, with time, of a host that reads a closed disk: rule S18 of RULES.md.
-// Usage: readers [array_back=N] [etcd_back=N] [etcd_copy=1] [planted bug]. README.md says what is modelled and what is not.
+// With lone=1 it is an owner without a peer (S15), whom the head itself lists.
+// Usage: readers [array_back=N] [etcd_back=N] [etcd_copy=1] [lone=1] [planted bug]. README.md says what is modelled and what is not.
 #include "search.h"
 
 int arrayBack = 0, etcdBack = 0;  // how often each may go back
 int etcdCopy = 0;                 // whether takers may come to use a copy of etcd
+int lone = 0;
 constexpr int GAP = 3, NOTICE = 3, NEVER = GAP;
 
 #define BUGS(X)                                                                                       \
@@ -31,8 +33,8 @@ struct Question {
 
 struct State {
   bool isRenamed = false, isWritten = false;
-  Entry entry = BARE, original = ENTRIES;  // the reader keeps the original, once there is a copy
-  signed char formerEntries = 1 << BARE, arrayBacks = 0, etcdBacks = 0;
+  Entry entry = lone ? LISTED : BARE, original = ENTRIES;  // the reader keeps the original, once there is a copy
+  signed char formerEntries = 1 << entry, arrayBacks = 0, etcdBacks = 0;
   Taker taker = AWAY;
   signed char waited = 0;
   // The reader. Its watch is unbroken while the last confirmation's question is younger than GAP.
@@ -63,7 +65,7 @@ bool answer(State& s, int asked) {
 void readerSteps(const State& from, Steps& out) {
   if (!from.hasRead) STEP("a read comes", s.hasRead = true, s.isReadAfterWrite = s.isWritten);
   if (from.isUnbroken()) STEP("the reader ends its watch", s.breakOff());
-  else if (from.seen() == LISTED && from.questions == State{}.questions) STEP("it leaves the list", s.change(BARE));
+  else if (!lone && from.seen() == LISTED && from.questions == State{}.questions) STEP("it leaves the list", s.change(BARE));
   const char* asks[] = {"it asks the array", "it asks etcd", "it asks to be listed"};
   const char* answers[] = {"the array answers", "etcd answers", "etcd answers the join", "both answer a look"};
   for (int asked = 0; asked < QUESTIONS; asked++) {
@@ -118,7 +120,7 @@ int main(int argc, char** argv) {
     if (name != bugNames.end()) bug = Bug(name - bugNames.begin());
     else if (arg == "trace=1") trace = true;
     else if (sscanf(arg.c_str(), "array_back=%d", &arrayBack) + sscanf(arg.c_str(), "etcd_back=%d", &etcdBack) +
-                 sscanf(arg.c_str(), "etcd_copy=%d", &etcdCopy) != 1)
+                 sscanf(arg.c_str(), "etcd_copy=%d", &etcdCopy) + sscanf(arg.c_str(), "lone=%d", &lone) != 1)
       return fprintf(stderr, "bad argument: %s\n", arg.c_str()), 2;
   }
   search<State>(successors, [](const State&) { return false; }, trace);

@@ -1,5 +1,4 @@
-//! Confirms the head for the reads of a lone owner (S15), also while the array or etcd is down, and for those of a closed
-//! disk (S18), also while etcd is.
+//! Confirms the head for the reads of a lone owner (S15) and of a closed disk (S18), also while etcd is down.
 
 use super::detour;
 use super::witness::{change_readers, look, read_entry};
@@ -14,8 +13,6 @@ use std::time::Duration;
 
 /// While no read waits. It leaves a slow answer 2 s before the watch breaks.
 const ASK_EVERY: Duration = Duration::from_millis(700);
-/// An owner's reads go by the array, and by etcd only once the array has owed an answer for this long.
-const ARRAY_IS_LATE_AFTER: Duration = Duration::from_millis(200);
 /// A closed disk is watched for this long after its last read, since a VM may keep a CD for months and never read it.
 const IDLE_AFTER: Duration = Duration::from_secs(60);
 /// While etcd doesn't list this host, as when it is full, each read takes a look.
@@ -89,11 +86,6 @@ impl Run<'_> {
         state.watch.as_mut().filter(|watch| watch.run == Some(self.serial))
     }
 
-    /// A reader asks etcd only whether it is still listed. A taker's notice may stand in a copy of that etcd.
-    fn goes_by(&self, witness: usize) -> bool {
-        witness == ARRAY || self.reader.is_none()
-    }
-
     fn is_confirmed_by(&self, entry: Option<Witness>) -> bool {
         entry.is_some_and(|it| it.head == *self.head && self.reader.is_none_or(|reader| it.readers.admits(reader)))
     }
@@ -140,14 +132,12 @@ impl Run<'_> {
     }
 
     async fn next_turn(&self, witness: usize, asked_at: Time) {
-        let for_read = |state: &State| {
-            let watch = state.watch.as_ref().filter(|watch| watch.is_wanted() && self.goes_by(witness))?;
-            Some((if witness == ETCD { watch.unanswered_since[ARRAY]? + ARRAY_IS_LATE_AFTER } else { asked_at }, ()))
-        };
-        race(self.disk.when_due(for_read), self.disk.io.sleep_until(asked_at + ASK_EVERY)).await;
+        let is_wanted = |state: &State| witness == ARRAY && state.watch.as_ref().is_some_and(Watch::is_wanted);
+        let for_read = self.disk.until(|state| is_wanted(state).then_some(()));
+        race(for_read, self.disk.io.sleep_until(asked_at + ASK_EVERY)).await;
     }
 
-    /// Ends if the witness denies the head.
+    /// Ends if the witness denies the head. etcd confirms nothing, since a taker's notice may stand in a copy of it.
     async fn keep_asking(&self, witness: usize, mut asked_at: Time) {
         let disk = self.disk;
         loop {
@@ -158,7 +148,7 @@ impl Run<'_> {
             match self.ask(witness).await {
                 Some(true) if self.is_unbroken() => {
                     self.of(&mut disk.state()).into_iter().for_each(|watch| watch.unanswered_since[witness] = None);
-                    if self.goes_by(witness) {
+                    if witness == ARRAY {
                         self.confirm(serial, Some(asked_at));
                     }
                 }

@@ -1,7 +1,7 @@
-//! When the array or etcd alone may confirm a head that has no peer to give a lease: a lone owner's (S15), or a closed one (S18).
+//! When the array alone may confirm a head that has no peer to give a lease: a lone owner's (S15), or a closed one (S18).
 //!
-//! Either one can go back, and then shows a head that has ended. But a taker that can't reach the watcher keeps a *notice* in
-//! both for longer than any gap in its watch. So an unbroken watch would have met it.
+//! It can go back, and then shows a head that has ended. But a taker that can't reach the watcher keeps a *notice* there
+//! for longer than any gap in its watch. So an unbroken watch would have met it.
 
 use blockpool_block::Time;
 use blockpool_store::Epoch;
@@ -48,7 +48,7 @@ impl Watch {
         self.confirmed > serial
     }
 
-    /// By both the array and etcd, or by one of them while the watch is unbroken.
+    /// By both the array and etcd, or by the array while the watch is unbroken.
     pub fn confirm(&mut self, serial: u64) {
         self.confirmed = self.confirmed.max(serial);
     }

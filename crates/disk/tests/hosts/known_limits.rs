@@ -105,3 +105,19 @@ fn a_host_leaves_after_all_holders_have_died_amid_a_takeover() {
     rig.run(60);
     assert_eq!(rig.left, [others[1]], "the taker's peer doesn't leave");
 }
+
+#[test]
+#[should_panic(expected = "the cached read waits for the array")]
+fn a_lone_owner_reads_on_while_the_array_is_down() {
+    let mut rig = Rig::of(2);
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    rig.keeps_blocks = true;
+    rig.write(client, 0, 4);
+    rig.leave(1);
+    rig.run(70);
+    assert!(rig.head(disk).is_alone && rig.reads_within(1, client, 4));
+    rig.hang(|_| true);
+    rig.run(60);
+    assert!(rig.reads_within(1, client, 4), "the cached read waits for the array");
+}

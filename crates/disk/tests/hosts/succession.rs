@@ -147,16 +147,21 @@ fn a_lone_owner_answers_no_read_that_it_cannot_confirm() {
 }
 
 #[test]
-fn a_lone_owner_reads_on_while_etcd_is_down_and_then_while_the_array_is() {
+fn a_lone_owner_reads_on_while_etcd_is_down() {
     let (mut rig, _, client) = alone();
     rig.faults.without_etcd = vec![0];
     rig.keeps_blocks = true;
     rig.run(60);
     assert!(rig.reads_within(1, client, 4));
-    rig.faults.without_etcd.clear();
-    rig.hang(|_| true);
+}
+
+#[test]
+fn a_lone_owner_reads_on_once_the_array_is_back() {
+    let (mut rig, _, client) = alone();
+    rig.fail(io_error(), |_| true);
     rig.run(60);
-    assert!(rig.reads_within(1, client, 4));
+    rig.mend_array();
+    assert!(rig.reads_within(2, client, 4));
 }
 
 /// The owner is cut off for just as long as the takeover lasts. Then it reaches only a witness that has gone back.
