@@ -47,9 +47,16 @@ Each figure is one run of the model, and the rows are chaotic: a change of no co
 - We looked for a sign of a full array that needs no trying. The cell's quickest answer is above its best in a quarter of the ticks both there and with standstills.
   The sum of all hosts' ops would be one, but heartbeats can't carry it beside the previous release.
 
+## The result
+
+On real processes, in turn, `workday --spread 40s` has a p99 wait of 4.28, 3.90 and 6.22 s, against 5.70, 5.04 and 6.04 s at 413b4366. That is 0.75 by the medians, and includes [the fewer ops](the-arrays-ops.md).
+An attach alone takes longer, 1.5 to 1.8 s against 0.8 to 1.0, since it now includes a file and the header. Opening as a whole takes no longer.
+
+As built, the model gives `workday` 6.57 s, `burst-wide` 25 ms, `login` 49.9 s and `morning-few-ops` 18.4 s. The oldest write of `path-stalling` and of `path-longer` is 8.5 s old.
+
 ## What is left
 
-- `morning-few-ops` still waits a third longer than with no floor. Hosts try freely until their buffers fill. If the floor begins at 6.25 s and not at 5, it waits 16.9 s, but three hosts then logged up to 14.7 s late in an earlier design.
+- `morning-few-ops` still waits a third longer than with no floor, and 1.7 times as long as at 413b4366. Hosts try freely until their buffers fill. If the floor begins at 6.25 s and not at 5, it waits 16.9 s, but three hosts then logged up to 14.7 s late in an earlier design.
 - `login` still waits a fifth longer than with no floor. We have not traced that.
 - `stream` has one writer on each host, so no rounds. It waits 128 s against 112 with no floor, and its oldest write is 27 s old against 16.
 - A crowded host that has failed three times tries only every 32 s. If a full array turns into one with a slow path just then, its writes stay late for that long.

@@ -31,8 +31,8 @@ The renaming request is never sent to another host, which gets a plain create. S
 
 ## What can't be reached this way
 
-- **`workday` at 0.6 and `login` at 0.7 of 413b4366.** With no floor at all and the changes above, the model gives 1.0 and 0.91. What is left is data, misses, and the checks of R13 and D2.
+- **`workday` at 0.6 and `login` at 0.7 of 413b4366.** With no floor at all and the changes above, the model gives 1.0 and 0.91. Real processes gave 0.75 for `workday`. What is left is data, misses, and the checks of R13 and D2.
 - **Idle hosts and guests at 2% of the array.** A hung folder must show within 11 s, and a request is hung after 4 s. So each of 4,000 idle guests needs an op every 6 s, which is 3.3%. A host's own 7.7 ops a second are 4.6%:
-  2.0 for the marker, about 3 for the notices of `recover`, and the rest for the writer's looks. That makes 8%, where it was 14%.
-- **A durable flush in four round trips on the slow mount.** It takes eight: the write; two look-ups and a read for the read-back; two look-ups, the rename and opening the folder for the record.
+  2.0 for the marker, about 3 for the notices of `recover`, and the rest for the writer's looks. By calculation that makes 8%, where it was 14%.
+- **A durable flush in four round trips on the slow mount.** It took 8.2 before these changes, and should still take eight: the write; two look-ups and a read for the read-back; two look-ups, the rename and opening the folder for the record.
   That mount remembers no name in a disk's folder. An NFS client needs no sync of the folder and should save three of the look-ups, which was not measured.
