@@ -114,7 +114,7 @@ impl World {
     fn awaiting_reopen(&self) -> Vec<usize> {
         let needs_one = |subject: &usize| match self.array.has_gone_back() {
             true => self.subjects[*subject].reopened_at.is_none_or(|at| at < self.calm_from),
-            false => self.head(*subject).is_some_and(|head| self.has_lost_its_holders(&head)),
+            false => self.head(*subject).is_some_and(|head| self.has_lost_its_holders(*subject, &head)),
         };
         self.live_subjects().into_iter().filter(needs_one).collect()
     }

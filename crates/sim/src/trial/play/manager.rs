@@ -9,7 +9,8 @@ use crate::trial::model::subject::{Role, Subject};
 use crate::trial::model::verdict::{Checked, Verdict};
 use blockpool_block::{Attachment, AttachmentChange, BLOCK_BYTES, DiskId, Folder, HostId, Time, Token};
 use blockpool_disk::{Command, Head, Outcome, Switches};
-use blockpool_store::{Change, HomeOp};
+use blockpool_store::{Change, HomeOp, has_rescue};
+use futures::executor::block_on;
 use std::time::Duration;
 
 const FOR_EVER: Time = Time { nanos: u64::MAX };
@@ -63,7 +64,7 @@ impl World {
         let at_owner = head.owner().filter(|_| self.dice.percent(80)).map_or(host, |owner| owner.host.0 as usize);
         // An impatient operator doesn't wait for holders that are only paused or cut off.
         let is_impatient = self.has_lost_a_holder(&head) && self.dice.percent(30);
-        if (is_impatient || self.has_lost_its_holders(&head)) && !self.has(Fault::ArrayFlaky) {
+        if (is_impatient || self.has_lost_its_holders(subject, &head)) && !self.has(Fault::ArrayFlaky) {
             self.reopen(subject, host);
         }
         match self.dice.within(0..112) {
@@ -287,11 +288,17 @@ impl World {
         head.holders().any(|holder| self.crashed.contains(&holder))
     }
 
-    /// A holder that has left in good order has a rescue file to stand in for it, or as the owner one more peer.
-    pub fn has_lost_its_holders(&self, head: &Head) -> bool {
-        let has_spare = head.peers().len() > self.plan.replicas;
-        let has_handed_over = |holder| has_spare && head.owner() == Some(holder) && !self.is_running(holder);
-        head.owner().is_some() && head.holders().all(|it| self.crashed.contains(&it) || has_handed_over(it))
+    /// A holder that has left in good order has a rescue file to stand in for it. Only an owner with one more peer may
+    /// leave none.
+    pub fn has_lost_its_holders(&self, subject: usize, head: &Head) -> bool {
+        let Some(owner) = head.owner() else { return false };
+        let has_handed_over = || {
+            head.peers().len() > self.plan.replicas
+                && !self.is_running(owner)
+                && block_on(has_rescue(&self.array.contents, self.subjects[subject].id, head.epoch)) != Ok(true)
+        };
+        head.peers().iter().all(|peer| self.crashed.contains(peer))
+            && (self.crashed.contains(&owner) || has_handed_over())
     }
 
     pub fn reopen(&mut self, subject: usize, host: usize) {
