@@ -25,8 +25,9 @@ To carry a cause in each reply would have changed every front end, shard and sim
 A slow answer takes the gravest cause that was noted while it was open. It gets the uncharged stretch only if it has been open for half of it, so a quick write doesn't take the blame for a slow read.
 
 Reads from the host's own memory are not counted at all. They are what was read and not waited for, so no path of hits can be forgotten, as that of a disk's own blocks once was.
-On the way it turned out that a disk's own blocks from other hosts counted twice in the host's totals, in the pool and in the disk. The second count has gone, and no test guards that.
-Those totals, which the report's line on reads uses, still count a disk's own blocks that are read ahead. One read of 8 MiB of them from another host counted 20.7 MiB before, and 14.6 MiB now. So some seem to be fetched twice.
+On the way it turned out that a disk's own blocks from other hosts counted twice in the host's totals, in the pool and in the disk. The second count has gone.
+One read of 8 MiB of them still counted 13.6 to 14.6 MiB, and that showed real waste: a guest's read and the read-ahead each fetched the same blocks, so 12.6 MiB crossed the network. They shared their reads of the array, but not those of the pool. Now they share both.
+The hosts' totals, which the report's line on reads uses, still count such a block twice if it is read ahead in time: when it comes, and as the guest's hit.
 
 By hand, with fio on three hosts: a writer that outran the array had 98% throttling, a disk whose peer was paused had 77% takeover, and a cold reader 60% array.
 

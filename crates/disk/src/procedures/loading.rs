@@ -8,11 +8,12 @@ use crate::policy::forecast::{Forecast, OP_BLOCKS};
 use crate::runtime::signal::Finally;
 use crate::state::adopted::Stay;
 use crate::state::disk::Disk;
+use crate::state::loads::{Blocks, Load, Loads};
 use blockpool_block::{Block, BlockAddr, BlockRange, Fingerprint};
 use blockpool_store::{Content, Extent, Purpose, View};
 use futures::FutureExt;
 use futures::channel::oneshot;
-use std::rc::Rc;
+use std::cell::RefCell;
 
 /// Each of its extents is one block, and they are in order.
 pub(crate) struct Loading<'a> {
@@ -138,27 +139,67 @@ impl<'a> Loading<'a> {
         }
     }
 
-    async fn take_from_pool(&mut self) {
-        let fingerprints: Vec<_> = self.lacking.iter().filter_map(|it| it.content.fingerprint()).collect();
-        if fingerprints.is_empty() {
-            return;
-        }
-        let mut fetched = self.disk.io.pool(|tag| Output::Fetch { tag, fingerprints }).await.into_iter();
-        for extent in std::mem::take(&mut self.lacking) {
-            let block = extent.content.fingerprint().and_then(|_| fetched.next()?);
-            self.offer(extent, block);
-        }
-    }
-
-    /// What other reads have sent for is left to them, unless they end without it.
-    async fn take_from_array(&mut self, reason: Reason) {
-        let (mut own, mut awaited) = (Vec::with_capacity(self.lacking.len()), Vec::new());
-        for extent in std::mem::take(&mut self.lacking) {
-            match self.disk.loads.borrow().of(self.stay, extent.range.start) {
+    /// Parts those that another read has sent for from the rest.
+    fn leave_to(&self, loads: &RefCell<Loads>, extents: Vec<Extent>) -> (Vec<(Extent, Load)>, Vec<Extent>) {
+        let (mut awaited, mut own) = (Vec::new(), Vec::with_capacity(extents.len()));
+        for extent in extents {
+            match loads.borrow().of(self.stay, extent.range.start) {
                 Some(load) => awaited.push((extent, load.clone())),
                 None => own.push(extent),
             }
         }
+        (awaited, own)
+    }
+
+    /// Lets other reads wait for these extents too.
+    async fn share(&self, loads: &RefCell<Loads>, extents: &[Extent], get: impl Future<Output = Blocks>) -> Blocks {
+        let runs = extents.chunk_by(|one, next| one.range.end == next.range.start);
+        let ranges: Vec<BlockRange> = runs.map(|run| run[0].range.start..run[run.len() - 1].range.end).collect();
+        let (answer, load) = oneshot::channel();
+        loads.borrow_mut().begin(self.stay, &ranges, &load.shared());
+        let _end = Finally(|| loads.borrow_mut().end(self.stay, &ranges));
+        let blocks = get.await;
+        answer.send(blocks.clone()).ok();
+        blocks
+    }
+
+    fn offer_all(&mut self, extents: Vec<Extent>, blocks: &[(BlockAddr, Block)]) {
+        extents.into_iter().for_each(|extent| self.offer(extent.clone(), block_of(blocks, &extent)));
+    }
+
+    /// What other reads have sent for is left to them, unless they are cancelled.
+    async fn take_from_pool(&mut self) {
+        let known = self.lacking.extract_if(.., |it| it.content.fingerprint().is_some()).collect();
+        let (awaited, own) = self.leave_to(&self.disk.fetches, known);
+        if !own.is_empty() {
+            let blocks = self.share(&self.disk.fetches, &own, self.fetch(&own)).await;
+            self.offer_all(own, &blocks);
+        }
+        let mut left = Vec::new();
+        for (extent, load) in awaited {
+            match load.await {
+                Ok(blocks) => self.offer(extent.clone(), block_of(&blocks, &extent)),
+                Err(oneshot::Canceled) => left.push(extent),
+            }
+        }
+        if !left.is_empty() {
+            let blocks = self.fetch(&left).await;
+            self.offer_all(left, &blocks);
+        }
+        self.lacking.sort_by_key(|extent| extent.range.start);
+    }
+
+    /// Each extent must have a fingerprint.
+    async fn fetch(&self, extents: &[Extent]) -> Blocks {
+        let fingerprints = extents.iter().filter_map(|it| it.content.fingerprint()).collect();
+        let fetched = self.disk.io.pool(|tag| Output::Fetch { tag, fingerprints }).await;
+        extents.iter().zip(fetched).filter_map(|(extent, block)| Some((extent.range.start, block?))).collect()
+    }
+
+    /// What other reads have sent for is left to them, unless they end without it.
+    async fn take_from_array(&mut self, reason: Reason) {
+        let lacking = std::mem::take(&mut self.lacking);
+        let (awaited, own) = self.leave_to(&self.disk.loads, lacking);
         if !own.is_empty() {
             let riders = if reason == Reason::GuestWaits { self.riders(&own) } else { Vec::new() };
             self.read_for_all(own, riders).await;
@@ -171,29 +212,23 @@ impl<'a> Loading<'a> {
         let left = std::mem::replace(&mut self.lacking, failed);
         if !left.is_empty() {
             let blocks = self.read(&left).await;
-            left.into_iter().for_each(|extent| self.offer(extent.clone(), block_of(&blocks, &extent)));
+            self.offer_all(left, &blocks);
         }
     }
 
     async fn read_for_all(&mut self, wanted: Vec<Extent>, riders: Vec<Extent>) {
-        let (disk, stay, mut all) = (self.disk, self.stay, [&wanted[..], &riders].concat());
+        let mut all = [&wanted[..], &riders].concat();
         all.sort_by_key(|extent| extent.range.start);
-        let runs = all.chunk_by(|one, next| one.range.end == next.range.start);
-        let ranges: Vec<BlockRange> = runs.map(|run| run[0].range.start..run[run.len() - 1].range.end).collect();
-        let (answer, load) = oneshot::channel();
-        disk.loads.borrow_mut().begin(stay, &ranges, &load.shared());
-        let _end = Finally(|| disk.loads.borrow_mut().end(stay, &ranges));
-        let blocks = self.read(&all).await;
-        wanted.into_iter().for_each(|extent| self.offer(extent.clone(), block_of(&blocks, &extent)));
+        let blocks = self.share(&self.disk.loads, &all, self.read(&all)).await;
+        self.offer_all(wanted, &blocks);
         for rider in riders {
             block_of(&blocks, &rider).inspect(|block| self.note_if_unchecked(&rider, block));
         }
-        answer.send(blocks).ok();
     }
 
-    async fn read(&self, extents: &[Extent]) -> Rc<[(BlockAddr, Block)]> {
+    async fn read(&self, extents: &[Extent]) -> Blocks {
         let read = self.view.read(&Array::of(self.disk), extents, Purpose::GuestRead).await;
-        let blocks: Rc<[_]> = read.into_iter().filter_map(|(addr, block)| Some((addr, block.ok()?))).collect();
+        let blocks: Blocks = read.into_iter().filter_map(|(addr, block)| Some((addr, block.ok()?))).collect();
         self.disk.io.stats().blocks_from_array += blocks.len() as u64;
         self.disk.io.output(Output::Keep(blocks.iter().map(|(_, block)| block.clone()).collect()));
         blocks

@@ -1,4 +1,5 @@
-//! The reads of disks' own blocks that are at the array, so that no block is asked for twice at once.
+//! The reads of disks' own blocks that are at the array, or at the pool, so that neither is asked for a block twice at
+//! once.
 
 use super::adopted::Stay;
 use blockpool_block::{Block, BlockAddr, BlockRange};
@@ -7,8 +8,10 @@ use futures::future::Shared;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-/// The blocks that could be read, in order. It fails if the read was cancelled.
-pub(crate) type Load = Shared<oneshot::Receiver<Rc<[(BlockAddr, Block)]>>>;
+/// The blocks that could be read, in order.
+pub(crate) type Blocks = Rc<[(BlockAddr, Block)]>;
+/// It fails if the read was cancelled.
+pub(crate) type Load = Shared<oneshot::Receiver<Blocks>>;
 
 /// No budget counts guesses, so they are made only while the host waits for fewer blocks than this. That is 2 MiB.
 const MOST_BLOCKS_FOR_GUESSES: u64 = 512;

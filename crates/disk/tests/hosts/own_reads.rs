@@ -93,6 +93,18 @@ fn an_unaligned_file_is_read_ahead_for_about_the_bare_arrays_ops() {
 }
 
 #[test]
+fn a_guest_and_its_read_ahead_fetch_each_block_from_other_hosts_once() {
+    for (blocks, depth) in [(1, 1), (16, 4), (256, 8)] {
+        let (mut rig, disk) = filled(Rig::create);
+        rig.in_pool = (1..=BLOCKS).map(block).map(|block| (block.fingerprint(), block)).collect();
+        let client = started(&mut rig, disk);
+        stream(&mut rig, client, depth, (0..BLOCKS / blocks).map(|nth| read_of(nth * blocks, blocks)));
+        assert_eq!(rig.fetched_blocks, BLOCKS as usize, "{depth} reads of {blocks} blocks at once");
+        rig.assert_written(client, 0, BLOCKS);
+    }
+}
+
+#[test]
 fn small_reads_of_one_area_share_their_ops() {
     let (mut rig, disk) = filled(Rig::create);
     let client = started(&mut rig, disk);

@@ -3,8 +3,8 @@
 use crate::faults::{Call, Faults};
 use crate::guests::Guests;
 use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, Cell, CellMembers, DiskId, HostId, Incarnation, Member, Random, Role, SessionId,
-    Store, Time, Volume, VolumeId,
+    ArrayError, ArrayOp, ArrayReply, Block, Cell, CellMembers, DiskId, Fingerprint, HostId, Incarnation, Member,
+    Random, Role, SessionId, Store, Time, Volume, VolumeId,
 };
 use blockpool_disk::message::Question;
 use blockpool_disk::{
@@ -44,6 +44,10 @@ pub struct Rig {
     pub left: Vec<usize>,
     /// Whether hosts keep clean blocks, as their pools would.
     pub keeps_blocks: bool,
+    /// What other hosts' pools hold. With any, a fetch takes a millisecond.
+    pub in_pool: BTreeMap<Fingerprint, Block>,
+    /// How many blocks pools have been asked for.
+    pub fetched_blocks: usize,
     /// What each host has noted on its own disk, in order.
     pub kept_records: Vec<(usize, DiskId, Position)>,
     stores: Vec<Store>,
@@ -101,6 +105,8 @@ impl Rig {
             hosts: configs.iter().zip(&stores).map(start).collect(),
             configs,
             keeps_blocks: false,
+            in_pool: BTreeMap::new(),
+            fetched_blocks: 0,
             kept_records: Vec::new(),
             stores,
             array: MemoryArray::new(),
@@ -245,7 +251,14 @@ impl Rig {
                 self.give(host, self.now + ETCD_LATENCY + waited, move |disks| disks.handle_etcd(tag, reply));
             }
             Output::Fetch { tag, fingerprints } => {
-                self.give(host, self.now, move |disks| disks.handle_found(tag, vec![None; fingerprints.len()]));
+                self.fetched_blocks += fingerprints.len();
+                let found = Vec::from_iter(fingerprints.iter().map(|it| self.in_pool.get(it).cloned()));
+                let (store, took) =
+                    (self.stores[host].clone(), Duration::from_millis((!self.in_pool.is_empty()).into()));
+                self.give(host, self.now + took, move |disks| {
+                    found.iter().flatten().for_each(|block| _ = store.insert(block, Role::Cached));
+                    disks.handle_found(tag, found);
+                });
             }
             Output::Awaited { .. } => {}
             Output::Compute { tag, work } => {
