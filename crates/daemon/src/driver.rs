@@ -393,6 +393,7 @@ impl Driver {
             Phase::Serving | Phase::Lingering => {
                 self.phase = Phase::Leaving(vec![waiter]);
                 self.catch_up_with_clients();
+                self.activity.note_leaving();
                 self.tell_host(Input::Leave);
             }
             Phase::Leaving(waiting) => waiting.push(waiter),

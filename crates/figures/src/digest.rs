@@ -12,6 +12,9 @@ const MOST_STEPS: u64 = 10_082;
 /// The first of these that gives no more steps than that is taken.
 const STEPS: [Duration; 3] = [PERIOD, Duration::from_secs(60), Duration::from_secs(300)];
 
+/// Far longer than a question may take to reach a host.
+const CLOCKS_DIFFER: Duration = Duration::from_secs(60);
+
 /// The time that a report is about. Its steps begin at multiples of their length.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Span {
@@ -80,6 +83,15 @@ impl Digest {
         Digest { array_ops: vec![0; span.steps()], guest_ops: vec![0; span.steps()], ..Digest::default() }
     }
 
+    /// A host whose clock is not the asker's has figures of another span.
+    pub fn note_clock(&mut self, span: &Span, now: UnixMillis) {
+        let difference = Duration::from_millis(now.abs_diff(span.until));
+        if difference > CLOCKS_DIFFER {
+            let (seconds, side) = (difference.as_secs(), if now > span.until { "ahead of" } else { "behind" });
+            self.gap.get_or_insert(format!("its clock is {seconds} s {side} this machine's"));
+        }
+    }
+
     pub fn add_period(&mut self, span: &Span, period: &Period) {
         if period.ended() > span.since {
             span.deal(period, period.array_ops, &mut self.array_ops);
@@ -127,6 +139,17 @@ mod tests {
         assert_eq!(dealt(55_000, 40_000, 100), [13, 25, 0, 0]);
         assert_eq!(dealt(15_000, 0, 3), [0, 0, 3, 0]);
         assert_eq!(dealt(55_000, 10_000, 100), [0; 4]);
+    }
+
+    #[test]
+    fn a_host_with_another_clock_says_so() {
+        let gap = |now| {
+            let mut digest = Digest::default();
+            digest.note_clock(&Span::last(PERIOD, NOW), now);
+            digest.gap.unwrap_or_default()
+        };
+        assert_eq!([NOW - 5000, NOW + 5000].map(gap), ["", ""]);
+        assert!(gap(NOW + 7_200_000).contains("7200 s ahead") && gap(NOW - 61_000).contains("61 s behind"));
     }
 
     #[test]

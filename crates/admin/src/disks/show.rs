@@ -22,7 +22,7 @@ pub struct ShownDisk {
     /// client lately.
     pub recent: Option<Recent>,
     pub last_boot: Option<BootRow>,
-    /// The members that have given no figures, each with the reason.
+    /// The members, and the hosts of its attachments, that have given no figures, each with the reason.
     pub missing_hosts: BTreeMap<String, String>,
 }
 
@@ -71,11 +71,14 @@ impl Operator {
         let recent = recent.max_by_key(|(host, (_, usage))| (is_attached(host), usage.traffic.requests()));
         let boots = figures().filter_map(|(host, it)| Some(BootRow::of(it.last_boot.as_ref()?, host)));
         let waiting = survey.answers().filter_map(|status| status.longest_waits.get(name)).max();
+        let attached = row.attachments.iter().filter(|it| answers.iter().all(|(host, _)| *host != it.host));
+        let down = attached.map(|it| (it.host.clone(), "it is down".to_owned()));
+        let silent = answers.iter().filter_map(|(host, it)| Some((host.clone(), it.clone().err()?)));
         Ok(ShownDisk {
             waiting_seconds: waiting.map_or(0.0, Duration::as_secs_f64),
             recent: recent.map(|(host, (over, usage))| Recent::of(host, *over, usage)),
             last_boot: boots.max_by_key(|boot| boot.began),
-            missing_hosts: answers.iter().filter_map(|(host, it)| Some((host.clone(), it.clone().err()?))).collect(),
+            missing_hosts: silent.chain(down).collect(),
             row,
         })
     }

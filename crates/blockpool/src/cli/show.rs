@@ -15,7 +15,11 @@ pub fn describe(disk: &ShownDisk) -> String {
             time(disk.waiting_seconds)
         ));
     }
-    parts.push(disk.recent.as_ref().map_or("It has had no client lately.".into(), describe_recent));
+    parts.push(match &disk.recent {
+        Some(recent) => describe_recent(recent),
+        None if disk.missing_hosts.is_empty() => "It has had no client lately.".into(),
+        None => "It has had no client lately on the hosts that answer.".into(),
+    });
     parts.extend(disk.last_boot.as_ref().map(|boot| {
         format!(
             "Its last boot, at {} UTC on {}:\nWaited  {}, for {}\nReads   {}",

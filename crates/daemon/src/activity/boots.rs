@@ -33,6 +33,8 @@ struct Running {
     /// The meter's, when it began.
     reading: Usage,
     measured: Numbered,
+    /// What it is once its guest's connections have ended.
+    final_stage: Stage,
 }
 
 impl Running {
@@ -40,7 +42,8 @@ impl Running {
     fn measure(&mut self) {
         let Numbered { boot, has_changed, .. } = &mut self.measured;
         let Some(meter) = self.meter.upgrade().filter(|_| boot.stage == Stage::UnderWay) else { return };
-        let (usage, stage) = (meter.since(&self.reading), if meter.has_writer() { boot.stage } else { Stage::Over });
+        let usage = meter.since(&self.reading);
+        let stage = if meter.has_writer() { boot.stage } else { self.final_stage };
         let (requests, sources) = (usage.traffic.requests(), usage.sources());
         *has_changed |= (stage, requests, &usage.waits) != (boot.stage, boot.requests, &boot.waits);
         (boot.stage, boot.requests, boot.sources, boot.waits) = (stage, requests, sources, usage.waits);
@@ -73,9 +76,18 @@ impl Boots {
         let (name, waits, sources) = (name.into(), Waits::default(), Reads::default());
         let boot = Boot { disk, name, began: 0, stage: Stage::UnderWay, waits, requests: 0, sources };
         let measured = Numbered { number: self.count, began: now, boot, has_changed: true };
-        self.running.insert(disk, Running { token, meter: Arc::downgrade(meter), reading: meter.read(), measured });
+        let (reading, final_stage) = (meter.read(), Stage::Over);
+        self.running.insert(disk, Running { token, meter: Arc::downgrade(meter), reading, measured, final_stage });
         self.count += 1;
         meter.add_wait(Cause::Opening, attach.end.since(attach.start));
+    }
+
+    /// From now on it is the daemon that ends connections.
+    pub fn note_leaving(&mut self) {
+        for running in self.running.values_mut() {
+            running.measure();
+            running.final_stage = Stage::CutShort;
+        }
     }
 
     /// Call it often.

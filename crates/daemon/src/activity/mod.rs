@@ -110,6 +110,10 @@ impl Activity {
         self.boots.note_attach(token, began..(self.clock)());
     }
 
+    pub fn note_leaving(&mut self) {
+        self.boots.note_leaving();
+    }
+
     pub fn note_wait(&self, disk: DiskId, cause: Cause, blocks: usize) {
         self.disks.get(&disk).and_then(Weak::upgrade).inspect(|meter| meter.note((self.clock)(), cause, blocks));
     }

@@ -108,6 +108,22 @@ fn a_boot_ends_with_its_guest_and_only_an_attach_begins_one() {
 }
 
 #[test]
+fn a_boot_whose_guest_a_leaving_daemon_hangs_up_on_is_cut_short() {
+    for (has_guest_gone, stage) in [(true, Stage::Over), (false, Stage::CutShort)] {
+        at(0);
+        let mut activity = Activity::new(|| NOW.get());
+        activity.note_attach(Token(1), NOW.get());
+        let mut guest = Some(connect(&mut activity, "vm", Access::Writer(Token(1))));
+        read_from_array(&activity, guest.as_mut().unwrap(), 1..3);
+        guest.take_if(|_| has_guest_gone);
+        activity.note_leaving();
+        drop(guest);
+        review(&mut activity, 4);
+        assert_eq!(boots(&mut activity), [(0, stage, [0, 2])]);
+    }
+}
+
+#[test]
 fn a_disks_recent_usage_is_of_five_to_ten_minutes_and_each_op_counts_in_one_period() {
     let (mut activity, mut ops) = (Activity::new(|| NOW.get()), 0);
     let mut tap = connect(&mut activity, "vm", Access::ReadOnly);

@@ -55,15 +55,21 @@ impl Files {
 
     pub fn digest(&self, span: &Span) -> Digest {
         let (mut digest, mut has_wrapped, mut earliest) = (Digest::new(span), false, UnixMillis::MAX);
-        let read = self.periods.for_each(|_, period| digest.add_period(span, &period)).and_then(|()| {
-            self.for_each_boot(|number, boot| {
-                (has_wrapped, earliest) = (has_wrapped || self.boots.has_wrapped_at(number), earliest.min(boot.began));
-                digest.add_boot(span, boot);
-            })
+        let periods = self.periods.for_each_noting_loss(|_, period| {
+            digest.add_period(span, &period);
+            period.began >= span.since
         });
+        let boots = self.boots.for_each_noting_loss(|number, boot| {
+            let began = boot.began;
+            (has_wrapped, earliest) = (has_wrapped || self.boots.has_wrapped_at(number), earliest.min(began));
+            digest.add_boot(span, self.as_of_now(number, boot));
+            began >= span.since
+        });
+        let has_lost = periods.and_then(|periods| Ok(periods | boots?));
         let failure = self.failure.as_ref().filter(|(_, at)| *at >= span.since);
-        digest.gap = (read.err().map(|error| format!("it can't read its figures: {error}")))
+        digest.gap = (has_lost.as_ref().err().map(|error| format!("it can't read its figures: {error}")))
             .or(failure.map(|(why, _)| format!("it has failed to keep some of its figures: {why}")))
+            .or(matches!(has_lost, Ok(true)).then(|| "some of those on its own disk are damaged".into()))
             .or((has_wrapped && earliest > span.since).then(|| format!("it keeps only its last {BOOTS} boots")));
         digest
     }
@@ -75,16 +81,15 @@ impl Files {
                 last = Some((number, boot));
             }
         };
-        self.for_each_boot(keep_later).ok().and(last).map(|(_, boot)| boot)
+        self.boots.for_each(keep_later).ok().and(last).map(|(number, boot)| self.as_of_now(number, boot))
     }
 
-    fn for_each_boot(&self, mut take: impl FnMut(u64, Boot)) -> io::Result<()> {
-        self.boots.for_each(|number, mut boot| {
-            if boot.stage == Stage::UnderWay && self.numbers.is_none_or(|(_, first_own)| number < first_own) {
-                boot.stage = Stage::CutShort;
-            }
-            take(number, boot);
-        })
+    /// An earlier daemon's boot is no longer under way.
+    fn as_of_now(&self, number: u64, mut boot: Boot) -> Boot {
+        if boot.stage == Stage::UnderWay && self.numbers.is_none_or(|(_, first_own)| number < first_own) {
+            boot.stage = Stage::CutShort;
+        }
+        boot
     }
 }
 
@@ -130,6 +135,31 @@ mod tests {
         bytes[PERIOD_BYTES + 9] ^= 1;
         fs::write(folder.path().join("periods"), &bytes[..bytes.len() - 1]).unwrap();
         assert_eq!(files.digest(&span).array_ops, [5, 0, 0, 0]);
+    }
+
+    #[test]
+    fn a_report_is_told_of_damage_unless_that_is_older_than_its_span() {
+        for (name, slot_bytes) in [("periods", PERIOD_BYTES), ("boots", BOOT_BYTES)] {
+            let folder = tempfile::tempdir().unwrap();
+            let (path, mut files) = (folder.path().join(name), Files::new(folder.path()));
+            for number in 0..10 {
+                files.save(START + number * 10_000, records(1, [(number, boot(1, Stage::Over, PERIOD))]));
+            }
+            let whole = fs::read(&path).unwrap();
+            let has_gaps = |bytes: &[u8]| {
+                fs::write(&path, bytes).unwrap();
+                [30, 200].map(|last| files.digest(&Span::last(Duration::from_secs(last), START + 90_000)).gap.is_some())
+            };
+            let zeroed = |slot: usize| {
+                let mut bytes = whole.clone();
+                bytes[slot * slot_bytes..][..slot_bytes].fill(0);
+                bytes
+            };
+            assert_eq!(has_gaps(&whole), [false, false], "{name}");
+            assert_eq!(has_gaps(&zeroed(1)), [false, true], "{name}");
+            assert_eq!(has_gaps(&zeroed(8)), [true, true], "{name}");
+            assert_eq!(has_gaps(&whole[..whole.len() - 1]), [true, true], "{name}");
+        }
     }
 
     #[test]

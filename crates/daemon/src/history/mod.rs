@@ -50,7 +50,10 @@ impl History {
     }
 
     pub async fn digest(&self, span: Span) -> Option<Digest> {
-        self.read(move |files| files.digest(&span)).await
+        let now = time_of_day();
+        let mut digest = self.read(move |files| files.digest(&span)).await?;
+        digest.note_clock(&span, now);
+        Some(digest)
     }
 
     pub async fn figures(&self, disk: DiskId) -> Option<DiskFigures> {

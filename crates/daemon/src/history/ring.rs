@@ -5,7 +5,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fs::{DirBuilder, File};
-use std::io::{self, BufReader, ErrorKind, Read};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read};
 use std::marker::PhantomData;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::PathBuf;
@@ -52,21 +52,40 @@ impl<T: Serialize + DeserializeOwned> Ring<T> {
 
     /// In no order.
     pub fn for_each(&self, mut take: impl FnMut(u64, T)) -> io::Result<()> {
+        self.for_each_slot(|slot| slot.into_iter().for_each(|(number, record)| take(number, record)))
+    }
+
+    /// Like `for_each`, but `take` says whether the record is wanted. Gives whether damage may have cost a wanted one:
+    /// a lost record is older than the one after it.
+    pub fn for_each_noting_loss(&self, mut take: impl FnMut(u64, T) -> bool) -> io::Result<bool> {
+        let (mut follows_damage, mut has_lost) = (false, false);
+        self.for_each_slot(|slot| match slot {
+            Some((number, record)) => has_lost |= take(number, record) & std::mem::take(&mut follows_damage),
+            None => follows_damage = true,
+        })?;
+        Ok(has_lost || follows_damage)
+    }
+
+    /// A damaged slot is None.
+    fn for_each_slot(&self, mut take: impl FnMut(Option<(u64, T)>)) -> io::Result<()> {
         let mut file = match File::open(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
             opened => BufReader::with_capacity(READ_BYTES, opened?),
         };
         let mut slot = vec![0; self.slot_bytes];
         for _ in 0..self.slots {
-            match file.read_exact(&mut slot) {
-                Err(error) if error.kind() == ErrorKind::UnexpectedEof => break,
-                read => read?,
+            if file.fill_buf()?.is_empty() {
+                break;
             }
+            let is_whole = match file.read_exact(&mut slot) {
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => false,
+                read => read.map(|()| true)?,
+            };
             let (body, checksum) = slot.split_at(self.slot_bytes - CHECKSUM_BYTES);
-            if blake3::hash(body).as_bytes().starts_with(checksum)
-                && let Ok((FORMAT, (number, record))) = postcard::from_bytes(body)
-            {
-                take(number, record);
+            if !is_whole || !blake3::hash(body).as_bytes().starts_with(checksum) {
+                take(None);
+            } else if let Ok((FORMAT, numbered)) = postcard::from_bytes(body) {
+                take(Some(numbered));
             }
         }
         Ok(())

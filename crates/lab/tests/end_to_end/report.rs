@@ -76,6 +76,47 @@ fn boots_are_measured_and_outlive_their_daemons() {
 }
 
 #[test]
+fn a_stopped_host_is_named_and_its_boots_are_cut_short() {
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
+    cluster.ok("disk create vm --size 1M --layered");
+    let mut guest = cluster.start_guest(0, "vm");
+    guest.write(0, &random_bytes(1, 4096));
+    cluster.terminate(Node::Host(0)).unwrap();
+    let shown = json(&cluster, "disk show vm");
+    assert!(shown["missing_hosts"]["host-0"].is_string(), "{shown:#}");
+    cluster.start(Node::Host(0)).unwrap();
+    wait_until("every host gives its figures", || json(&cluster, "report")["hosts"] == 3);
+    let report = json(&cluster, "report");
+    assert_eq!([&report["boots"], &report["boots_cut_short"]], [1, 1], "{report:#}");
+}
+
+#[test]
+fn a_disks_own_blocks_from_another_host_count_once() {
+    let (cluster, mut tries) = (Cluster::with(|spec| spec.backend = Backend::Files), 0);
+    let counted = || {
+        let read_from = json(&cluster, "report")["saved"]["read_from"].take();
+        ["other_hosts_bytes", "array_bytes"].map(|it| read_from[it].as_u64().unwrap() as usize)
+    };
+    // The directory may hear of the blocks only after they are read.
+    wait_until("all of a disk comes from another host", || {
+        tries += 1;
+        let (disk, content) = (format!("vm{tries}"), random_bytes(tries, MIB / 2));
+        cluster.ok(&format!("disk create {disk} --size 512K --layered"));
+        let mut guest = cluster.start_guest(0, &disk);
+        guest.write(0, &content);
+        cluster.ok(&format!("drain {disk}"));
+        cluster.stop_guest(guest, &disk);
+        let (before, mut guest) = (counted(), cluster.start_guest(2 - tries as usize % 2, &disk));
+        assert_same("what it reads", &guest.read(0, content.len()), &content);
+        let after = counted();
+        cluster.stop_guest(guest, &disk);
+        let [other_hosts, array] = [0, 1].map(|it| after[it] - before[it]);
+        assert!(array > 0 || other_hosts <= content.len(), "{other_hosts} bytes were counted");
+        array == 0 && other_hosts == content.len()
+    });
+}
+
+#[test]
 fn df_says_which_hosts_have_no_room_for_the_boots() {
     const READS: usize = 1280;
     const STRIDE_BYTES: usize = 64 << 10;

@@ -68,6 +68,8 @@ fn a_driver_writes_zeroes_and_reads_until_its_attachment_ends() {
     assert_same("what the driver reads", &driver.read(512, LONG_BYTES), &content);
     assert_same("what NBD reads", &cluster.connect(1, "d").read(512, LONG_BYTES), &content);
     assert!(!driver.write(8 << 20, &[1; 512]));
+    let shown: serde_json::Value = serde_json::from_str(&cluster.ok("disk show d --json")).unwrap();
+    assert!(shown["recent"]["reads"]["bytes"] == LONG_BYTES && shown["last_boot"]["host"] == "host-0", "{shown:#}");
 
     assert!(cluster.fails("disk attach d --host host-1").contains("in use"));
     cluster.attach_on(1, "d");
