@@ -100,8 +100,9 @@ impl History {
         }
     }
 
+    /// A late copy of an earlier rename may land again once the array has gone back. That moves no write in the order.
     pub fn make_current(&mut self, token: Token, era: u32) {
-        self.eras.insert(token, era);
+        self.eras.entry(token).and_modify(|known| *known = era.max(*known)).or_insert(era);
     }
 
     pub fn revoke(&mut self, token: Token, now: Time) {
@@ -286,6 +287,17 @@ mod tests {
         history.acknowledge(source, 0..1).unwrap();
         assert_eq!(history.observe(&before, 0, &[0]), Ok(()));
         assert_eq!(history.observe(&history.floor(Time::default()), 0, &[0]).unwrap_err().verdict, Verdict::StaleRead);
+    }
+
+    #[test]
+    fn an_earlier_head_that_lands_again_makes_no_write_old() {
+        let mut history = History::new(&[0; CELLS]);
+        let source = write(&mut history, 7, 0);
+        history.acknowledge(source, 0..1).unwrap();
+        history.make_current(TOKEN, 1);
+        let floor = history.floor(Time::default());
+        assert_eq!(history.observe(&floor, 0, &[7]), Ok(()));
+        assert_eq!(history.observe(&floor, 0, &[0]).unwrap_err().verdict, Verdict::StaleRead);
     }
 
     #[test]
