@@ -10,7 +10,9 @@ pub fn a_local_cluster_is_tried_by_hand(guide: &Procedure) {
     site.sh(ADMIN, guide.next("make demo").script());
     let output = site.sh(ADMIN, guide.next("blockpool-lab up").script());
     assert!(output.contains("read 1048576/1048576 bytes") && output.contains("host-3"), "{output}");
-    let programs = site.sh(ADMIN, "cat /proc/[0-9]*/comm");
+    // A busy machine may have yet to reap those that have ended.
+    let programs = site.sh(ADMIN, "cat /proc/[0-9]*/task/*/stat 2>/dev/null | grep -v ') [ZX] ' || true");
+    assert!(programs.contains("(boot)"), "{programs}");
     assert!(!programs.contains("blockpool") && !programs.contains("etcd"), "still running:\n{programs}");
 }
 
