@@ -132,7 +132,9 @@ impl<'a> Pve<'a> {
         let mut qemu = tool("qemu-system-x86_64").args(drive).args(options.split(' ')).start();
         wait_until("QEMU runs", || {
             assert!(qemu.is_running(), "{:?}", qemu.finish());
-            UnixStream::connect(files.with_extension("qmp")).is_ok()
+            // If a caller leaves before its greeting, QEMU may hang up on the next one.
+            let greeting = |socket| BufReader::new(socket).read_line(&mut String::new());
+            UnixStream::connect(files.with_extension("qmp")).and_then(greeting).is_ok_and(|bytes| bytes > 0)
         });
         let (address, vm) = (json!({ "path": files.with_extension("nbd") }), Vm { _qemu: qemu, files });
         vm.monitor("nbd-server-start", json!({ "addr": { "type": "unix", "data": address } }));
