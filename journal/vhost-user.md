@@ -45,7 +45,15 @@ A test tries every order of four ends, with a crash before each step. Linux's dr
 A repeated write is one that the guest has no answer to, as after an NBD reconnect, and the same rules keep its first copy from landing later (A3, A4, S5).
 A front end that comes back is served only once its last device has been dropped, since two threads must not have one ring.
 
-A ring's page is marked in a migration's log before and after each store. A change would still be missed if QEMU copied the page between the first mark and the store, the daemon died before the second mark, and the migration ended before the next daemon had started.
+A ring's page is marked in a migration's log before and after each store, and a device marks both rings when it starts. A change would still be missed if QEMU copied the page between the first mark and the store, the daemon died before the second mark, and the migration ended before the next daemon had started.
+
+## A reconnect that QEMU misses
+
+If its connection ends while the rings are stopped, QEMU 7.2 connects again but tells its device nothing, then or ever after. At the next start it sent only the regions of memory that were new to it, so the daemon had none, and the guest hung for good.
+A paused VM and one restart were enough. To hang up once the rings run is no help, since QEMU misses that too.
+
+So QEMU is not offered `CONFIGURE_MEM_SLOTS`, and sends its whole table at each start. That costs it all regions beyond eight. libblkio demands the feature, and is told apart by the order of its first messages.
+After a later restart that QEMU starts no ring until the VM is paused and resumed, which no back end can change.
 
 ## Hostile memory
 
@@ -55,7 +63,7 @@ A ring's page is marked in a migration's log before and after each store. A chan
 - Only tmpfs and hugetlbfs are mapped, since a page of any other file could hold up every guest.
 - The daemon locks its memory, and shrinks its cache if it outgrows its limit. Both had to leave the guests' pages out.
 - The daemon may be the last to unmap an ended guest's memory, and then has to free it. A thread does that.
-- QEMU replaces a region by removing it and adding others, while the guest runs. So a removed one stays until the next message of another kind.
+- With `CONFIGURE_MEM_SLOTS`, a front end replaces a region by removing it and adding others, while the guest runs. So a removed one stays until the next message of another kind.
 
 ## What it gains
 

@@ -36,8 +36,7 @@ const PROTOCOL_FEATURES: VhostUserProtocolFeatures = VhostUserProtocolFeatures::
     .union(VhostUserProtocolFeatures::LOG_SHMFD)
     .union(VhostUserProtocolFeatures::REPLY_ACK)
     .union(VhostUserProtocolFeatures::BACKEND_REQ)
-    .union(VhostUserProtocolFeatures::CONFIG)
-    .union(VhostUserProtocolFeatures::CONFIGURE_MEM_SLOTS);
+    .union(VhostUserProtocolFeatures::CONFIG);
 
 /// What the front end has said of one ring.
 #[derive(Default)]
@@ -74,6 +73,8 @@ pub struct Device {
     stopping: Option<usize>,
     /// QEMU asks for the size only at its first connection.
     has_told_size: bool,
+    /// libblkio says so first, and QEMU only once the features are agreed.
+    has_owner: bool,
     has_complained: bool,
     /// For messages to the front end.
     back_channel: Option<OwnedFd>,
@@ -99,6 +100,7 @@ impl Device {
             features: 0,
             stopping: None,
             has_told_size: false,
+            has_owner: false,
             has_complained: false,
             back_channel: None,
             inbox: Inbox::default(),
@@ -264,8 +266,9 @@ impl Device {
             self.memory.drop_removed();
         }
         match message.kind {
+            SET_OWNER => self.has_owner = true,
             // A ring runs from its kick's descriptor on, since QEMU before 7.2 enables none.
-            SET_OWNER | SET_PROTOCOL_FEATURES | SET_VRING_ERR | SET_VRING_ENABLE | SET_CONFIG => {}
+            SET_PROTOCOL_FEATURES | SET_VRING_ERR | SET_VRING_ENABLE | SET_CONFIG => {}
             GET_FEATURES => {
                 let own = VhostUserVirtioFeatures::PROTOCOL_FEATURES | VhostUserVirtioFeatures::LOG_ALL;
                 return number(self.disk.features() | own.bits());
@@ -274,7 +277,13 @@ impl Device {
                 self.features = message.value()?;
                 self.memory.is_logged = self.features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
             }
-            GET_PROTOCOL_FEATURES => return number(PROTOCOL_FEATURES.bits()),
+            // libblkio can only add regions one by one. QEMU must send them all at each start: older ones miss a
+            // reconnect while their rings are stopped, and would take the new daemon to have the last one's regions.
+            GET_PROTOCOL_FEATURES => {
+                let mut features = PROTOCOL_FEATURES;
+                features.set(VhostUserProtocolFeatures::CONFIGURE_MEM_SLOTS, self.has_owner);
+                return number(features.bits());
+            }
             GET_QUEUE_NUM => return number(MAX_RINGS.into()),
             GET_MAX_MEM_SLOTS => return number(MAX_REGIONS as u64),
             GET_CONFIG => return self.config(message.value()?).map(Some),

@@ -53,6 +53,9 @@ impl Ring {
         queue.set_event_idx(has_event_index);
         queue.set_ready(true);
         queue.set_next_used(queue.used_idx(memory, Acquire)?.0);
+        // The last device may have died between a store and its mark.
+        memory.mark(GuestAddress(queue.avail_ring()), 6 + 2 * size as u64);
+        memory.mark(GuestAddress(queue.used_ring()), 6 + 8 * size as u64);
         let mut ring = Ring { queue, open: VecDeque::new(), has_news: false };
         ring.complete_interrupted_end(memory)?;
         ring.queue.set_next_avail(ring.queue.next_used());

@@ -24,7 +24,7 @@ pub const AVAILABLE: u64 = 0x1100;
 pub const USED: u64 = 0x1130;
 pub const HEADERS: u64 = 0x11c0;
 /// The front end has the memory here.
-const USER_ADDRESS: u64 = 1 << 40;
+pub const USER_ADDRESS: u64 = 1 << 40;
 
 pub fn shared_memory(bytes: u64) -> File {
     let file = File::from(memfd_create("guest", MemfdFlags::CLOEXEC).unwrap());

@@ -150,6 +150,22 @@ fn in_a_migration_each_page_that_is_written_is_logged_and_none_before_the_log_ha
 }
 
 #[test]
+fn a_device_logs_both_rings_at_its_start_since_the_last_one_may_have_died_before_it_could() {
+    let (mut guest, log) = (Guest::default(), shared_memory(4096));
+    let mut device = guest.connect(false);
+    // Each of the two lies across the end of a page.
+    let [descriptors, used, available] = [DESCRIPTORS, 0x2ff0, 0x5ff0].map(|address| USER_ADDRESS + address);
+    guest.send(FrontendReq::SET_VRING_ADDR, &[0, descriptors, used, available, 0], None);
+    guest.send(FrontendReq::SET_FEATURES, &[LOG_ALL], None);
+    guest.send(FrontendReq::SET_LOG_BASE, &[4096, 0], Some(log.as_fd()));
+    device.attend().unwrap();
+    assert_eq!(device.take().unwrap(), None);
+    let mut bits = [0];
+    log.read_exact_at(&mut bits, 0).unwrap();
+    assert_eq!(bits, [0b11 << 2 | 0b11 << 5]);
+}
+
+#[test]
 fn a_write_from_memory_that_has_been_truncated_is_an_error_and_not_zeros() {
     let mut guest = Guest::default();
     let mut device = guest.connect(false);
