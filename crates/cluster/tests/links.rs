@@ -199,6 +199,24 @@ async fn a_link_is_closed_only_if_it_is_idle_and_leads_to_another_cell() {
     assert_eq!(a.next_dial(numbered(0)).after.as_millis(), 0);
 }
 
+#[tokio::test]
+async fn closing_an_idle_link_is_a_failure_at_neither_end() {
+    let (host, mut a, mut b) = (Cluster::new().host(), End::new(A), End::new(B));
+    let dial = a.next_dial(numbered(0));
+    let (dialled, answered) = link(&host, &host, B).await.unwrap();
+    a.links.handle_dialled(dial, Ok(dialled), &mut a.buffers);
+    b.links.handle_answered(answered, &mut b.buffers);
+    while a.turn().len() + b.turn().len() == 0 {}
+    let without = |other: Incarnation| Cell::all(1).find(|cell| !cell.contains(other.host)).unwrap();
+    a.links.tidy(without(B));
+    b.links.tidy(without(A));
+    a.links.tidy(without(B));
+    while b.links.stats().open > 0 {
+        b.turn();
+    }
+    assert_eq!([a, b].map(|end| (end.links.stats().open, end.links.stats().failures)), [(0, 0); 2]);
+}
+
 #[test]
 fn each_failed_dial_is_reported_and_the_next_waits_longer_up_to_a_bound() {
     let mut a = End::new(A);

@@ -65,6 +65,8 @@ struct Link {
     splitter: Splitter,
     /// Since the last [`Links::tidy`].
     is_used: bool,
+    /// As of then.
+    leads_to_other_cell: bool,
 }
 
 /// The way to one incarnation on one lane. When both ends dial at once, both links stay, so that nothing is lost.
@@ -202,7 +204,9 @@ impl Links {
     pub fn tidy(&mut self, cell: Cell) {
         let mut idle = Vec::new();
         for (token, link) in &mut self.links {
-            idle.extend((!std::mem::take(&mut link.is_used) && !cell.contains(link.route.0.host)).then_some(*token));
+            link.leads_to_other_cell = !cell.contains(link.route.0.host);
+            idle.extend(link.is_needless().then_some(*token));
+            link.is_used = false;
         }
         idle.into_iter()
             .for_each(|token| self.close(token, &io::Error::other("it is idle, and leads to another cell")));
@@ -221,8 +225,17 @@ impl Links {
     ) -> io::Result<()> {
         let token = self.tokens.next().expect("tokens never run out");
         let socket = Socket::new(Established::try_from(stream)?.with_pass(pass), &self.poller, token)?;
-        self.links
-            .insert(token, Link { route: (peer, lane), release, socket, splitter: Splitter::default(), is_used: true });
+        self.links.insert(
+            token,
+            Link {
+                route: (peer, lane),
+                release,
+                socket,
+                splitter: Splitter::default(),
+                is_used: true,
+                leads_to_other_cell: false,
+            },
+        );
         let route = self.routes.entry((peer, lane)).or_default();
         route.failures_in_a_row = 0;
         if let Some(abandoned) = place(route).replace(token) {
@@ -266,6 +279,11 @@ impl Links {
         for place in [&mut route.dialled, &mut route.answered] {
             place.take_if(|open| *open == token);
         }
+        if link.is_needless() {
+            // The host still hears of it, since the other end may have died.
+            self.inputs.extend((!route.has_link()).then_some(Input::LinkDown { peer: link.route.0 }));
+            return self.unflushed.push(link.route);
+        }
         self.fail(link.route, error);
     }
 
@@ -302,10 +320,15 @@ impl Route {
 }
 
 impl Link {
+    /// Either end may close such a link, and that is no failure.
+    fn is_needless(&self) -> bool {
+        self.leads_to_other_cell && !self.is_used
+    }
+
     fn receive(&mut self, buffers: &mut Buffers, inputs: &mut VecDeque<Input>) -> io::Result<()> {
         let from = self.route.0;
-        self.is_used = true;
         let mut decode = |body: &[u8]| {
+            self.is_used = true;
             let message = Message::decode(body).map_err(io::Error::other)?;
             inputs.push_back(Input::Message { from, message });
             Ok(())
