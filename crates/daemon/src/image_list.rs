@@ -29,8 +29,8 @@ pub async fn follow(me: Incarnation, etcd: Etcd, mut members: watch::Receiver<Ar
 }
 
 async fn tell_while_first(me: Incarnation, etcd: &Etcd, members: &mut watch::Receiver<Arc<Roster>>, mailbox: &Mailbox) {
-    let mut names = Names::default();
-    let Ok(revision) = etcd.read_names(|name, named| names.note(name, Some(named))).await else {
+    let Ok((names, revision)) = etcd.read_names(|names: &mut Names, name, named| names.note(name, Some(named))).await
+    else {
         _ = timeout(TELL_EVERY, members.changed()).await;
         return;
     };

@@ -186,9 +186,9 @@ impl Etcd {
 
     /// The same, for a change that depends on no name's having been added since.
     pub async fn names_now(&self, prefix: &str) -> Result<(Vec<Name>, NamesThen), EtcdError> {
-        let (prefix, mut names) = (keys::name(prefix), Vec::new());
-        let take = |stored| decode_name(&stored).map(|name| names.push(name));
-        let revision = self.scan(prefix.clone().into(), end_of(&prefix), false, take).await?;
+        let prefix = keys::name(prefix);
+        let take = |names: &mut Vec<_>, stored| decode_name(&stored).map(|name| names.push(name));
+        let (names, revision) = self.scan(prefix.clone().into(), end_of(&prefix), false, take).await?;
         Ok((names, NamesThen { prefix, revision }))
     }
 

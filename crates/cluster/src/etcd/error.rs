@@ -29,6 +29,8 @@ pub enum EtcdError {
     Recovering,
     #[error("another `blockpool recover` has taken over; let it finish, or if it was interrupted run it again")]
     Overtaken,
+    #[error("etcd has compacted away the moment that was being read; run this again")]
+    Compacted,
     #[error("etcd's key {key} can't be understood ({why}); check that every host runs a compatible version")]
     Malformed { key: String, why: String },
     #[error(
@@ -90,6 +92,9 @@ impl From<etcd_client::Error> for EtcdError {
         let etcd_client::Error::GRpcStatus(status) = &error else { return EtcdError::Unreachable(error.to_string()) };
         if status.message().contains("database space exceeded") {
             return EtcdError::Full;
+        }
+        if status.message().contains("required revision has been compacted") {
+            return EtcdError::Compacted;
         }
         // The outer errors only say "transport error".
         let causes = std::iter::successors(std::error::Error::source(status), |cause| cause.source());

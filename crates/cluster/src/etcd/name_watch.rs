@@ -3,16 +3,20 @@
 use super::catalog::{decode_name, name_in};
 use super::endpoints::ONE_ROUND;
 use super::{Etcd, EtcdError, Named, keys};
-use etcd_client::{Client, EventType, WatchOptions};
+use etcd_client::{Client, Error, EventType, WatchOptions};
 use std::time::Duration;
 use tokio::time::sleep;
+use tonic::Code;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 impl Etcd {
-    /// Tells of every name, and gives the revision as of which that is true.
-    pub async fn read_names(&self, mut tell: impl FnMut(String, Named)) -> Result<i64, EtcdError> {
-        let take = |stored| decode_name(&stored).map(|name| tell(name.name, name.named));
+    /// Notes every name, and gives the revision as of which that is true.
+    pub async fn read_names<All: Default>(
+        &self,
+        mut note: impl FnMut(&mut All, String, Named),
+    ) -> Result<(All, i64), EtcdError> {
+        let take = |all: &mut All, stored| decode_name(&stored).map(|name| note(all, name.name, name.named));
         self.scan(keys::NAMES.into(), keys::END_OF_NAMES.into(), false, take).await
     }
 
@@ -41,7 +45,11 @@ impl Etcd {
         loop {
             let answer = tokio::select! {
                 _ = turns.changed() => return Err(EtcdError::Unreachable("the connection has changed".into())),
-                answer = events.message() => answer?,
+                answer = events.message() => match answer {
+                    // etcd sends all that was missed in one message. After a large push that is too long, at every try.
+                    Err(Error::GRpcStatus(status)) if status.code() == Code::OutOfRange => return Ok(()),
+                    answer => answer?,
+                },
             };
             // The revision may have been compacted away.
             let Some(answer) = answer.filter(|answer| !answer.canceled()) else { return Ok(()) };

@@ -52,11 +52,12 @@ impl Etcd {
 
     /// The cells share all disks out, by the first bits of their ids.
     pub async fn witnesses_in(&self, cell: Cell) -> Result<HashMap<DiskId, Witness>, EtcdError> {
-        let (ids, mut all) = (share_of(cell), HashMap::new());
+        let ids = share_of(cell);
         let (first, last) = (keys::witness(DiskId(*ids.start())), keys::witness(DiskId(*ids.end())));
-        let take = |stored| decode_entry(&stored).map(|(disk, witness)| _ = all.insert(disk, witness));
-        self.scan(first.into(), end_of(&last), false, take).await?;
-        Ok(all)
+        let take = |all: &mut HashMap<_, _>, stored| {
+            decode_entry(&stored).map(|(disk, witness)| _ = all.insert(disk, witness))
+        };
+        Ok(self.scan(first.into(), end_of(&last), false, take).await?.0)
     }
 
     /// Those that etcd has of these disks, each as of some moment during the call.

@@ -1,11 +1,13 @@
 //! What commands and hosts ask of etcd, by etcd's own counts. Hosts ask a little all the time, so the limits leave room.
 
-use crate::harness::{Cluster, MIB, random_bytes, wait_until};
+use crate::harness::{Cluster, MIB, Run, random_bytes, wait_until};
 use blockpool_block::{DiskId, DiskRecord};
 use blockpool_cluster::etcd::{Etcd, Named};
 use blockpool_disk::Witness;
 use blockpool_lab::cluster::{Backend, Node};
 use futures::future::try_join_all;
+use std::time::Duration;
+use tokio::time::timeout;
 
 /// More than fit into one page of a listing.
 const OTHER_DISKS: usize = 4500;
@@ -94,4 +96,33 @@ async fn hosts_learn_of_a_new_image_without_reading_all_names_again() {
     await_images(2.0);
     let sent = sent_bytes(&cluster) - before;
     assert!(sent < 100 * OTHER_DISKS, "{sent}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listing_that_meets_a_compaction_and_a_watch_that_is_far_behind_begin_anew() {
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
+    cluster.import("golden", &random_bytes(1, MIB));
+    cluster.ok("disk clone vm --from golden");
+    let etcd = cluster.connect_etcd().await;
+    add_clones_like(&etcd, "vm", false).await;
+
+    let mut is_compacted = false;
+    let note = |names: &mut Vec<String>, name, _| {
+        names.push(name);
+        if !std::mem::replace(&mut is_compacted, true) {
+            let deleted = cluster.etcdctl().args(["del", "/blockpool/names/other-0", "-w", "json"]).succeeds();
+            let deleted: serde_json::Value = serde_json::from_str(&deleted).unwrap();
+            cluster.etcdctl().args(["compact", &deleted["header"]["revision"].to_string()]).succeeds();
+        }
+    };
+    let (names, revision) = etcd.read_names(note).await.unwrap();
+    assert!(names.len() == OTHER_DISKS + 1 && names.is_sorted() && !names.contains(&"other-0".into()));
+
+    // As many bytes as a push to some thousand desktops writes.
+    let record = etcd.disks().await.unwrap().remove(0);
+    for letter in ["a", "b", "c", "d", "e", "f", "g", "h"] {
+        etcd.add_disk(&DiskRecord { name: letter.repeat(MIB / 3).as_str().into(), ..record.clone() }).await.unwrap();
+    }
+    let follow = etcd.follow_names(revision, |_, _| {});
+    timeout(Duration::from_secs(60), follow).await.expect("it tries the same watch again and again");
 }
