@@ -46,7 +46,7 @@ So the cause above is inferred from the counts and the storm's logs, and the cur
 | Commands on a set | All names and heads, four times | Those of the set |
 
 An index of images in etcd would be quicker still, but the previous release's commands would not keep it. Long listings now come in pages of 2,000 keys.
-Builds that share the sweeper's disks out differently leave some to nobody until all cells are upgraded. No release has the old way beside the new, since 0.3.0 is stopped first.
+Builds that share the sweeper's disks out differently leave some to nobody until all cells are upgraded, and the alert counts stranded attachments more than once meanwhile. No release has the old way beside the new, since 0.3.0 is stopped first.
 
 **History.** Each busy disk adds about 100 bytes every 10 s, and an hour's retention keeps up to two hours. At 1,000 hosts that would be 2.5 GB, over the quota of 2 GiB. The retention is now 2 minutes.
 A real etcd was given keys of those sizes by a script: 33,000 disks, 1,000 hosts' positions, and 220 new heads a second. Its file stopped growing at 205 MiB, after 8 minutes.
@@ -95,6 +95,7 @@ No byte was wrong. The 2 s were on a machine at a load of 53, and we did not tra
 | `image list`; `status`; `disk list`: **over 2 s, with no progress** | 2.3; 2.5 to 2.9; 3.4 |
 
 Those three shake hands with every host on one thread, at about 2 ms each. `status` was 4.0 and 4.6 s just after the guests had worked, while it still asked all hosts at once.
+They are no quicker since, but on a terminal they now show after a second that they are still asking.
 
 Three costs were not flat at first:
 

@@ -1,6 +1,11 @@
 //! The progress bars of long commands.
 
 use indicatif::{ProgressBar, ProgressStyle};
+use std::time::Duration;
+use tokio::time::sleep;
+
+const SHOW_WAIT_AFTER: Duration = Duration::from_secs(1);
+const TICK_EVERY: Duration = Duration::from_millis(100);
 
 tokio::task_local! {
     /// That of the check which this task is making. The store's own code does the reading, and knows of no bar.
@@ -33,6 +38,22 @@ impl Bars {
         let bar =
             self.bar("checking", u64::MAX, "{prefix} {msg}: {bytes}, {bytes_per_sec}").with_message(what.to_owned());
         CHECKING.scope(bar, Box::pin(check)).await
+    }
+
+    /// For a report, which is mostly there before a bar could be read.
+    pub(crate) async fn while_asking<T>(self, report: impl Future<Output = T>) -> T {
+        let show = async {
+            sleep(SHOW_WAIT_AFTER).await;
+            let bar = self.bar("asking etcd, the array and the hosts", u64::MAX, "{prefix} {spinner}");
+            loop {
+                bar.tick();
+                sleep(TICK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            report = report => report,
+            never = show => never,
+        }
     }
 
     pub(crate) fn bar(self, verb: &'static str, length: u64, template: &str) -> ProgressBar {

@@ -24,7 +24,7 @@ impl Operator {
     /// Gives the report only if etcd is not known to be out of date.
     pub async fn if_current<T>(&self, report: impl Future<Output = Result<T>>) -> Result<T> {
         let generation = self.generation();
-        let (checked, report) = tokio::join!(generation.check(LOOK_WITHIN), report);
+        let (checked, report) = tokio::join!(generation.check(LOOK_WITHIN), self.bars.while_asking(Box::pin(report)));
         checked?;
         report
     }

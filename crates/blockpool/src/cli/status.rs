@@ -15,6 +15,7 @@ pub async fn run(config: &Config, watch: bool, json: bool) -> Result<ExitCode> {
         keep_live(&operator, json).await;
         return Ok(ExitCode::SUCCESS);
     }
+    let operator = operator.with_progress();
     let status = operator.if_current(operator.status()).await.map_err(with_effects)?;
     if json {
         print::json(&status)
