@@ -167,11 +167,8 @@ impl Operator {
     }
 
     async fn offer_vhost(&self, export: &str, host: &str, address: SocketAddr) -> Result<String> {
-        let offer = async {
-            let client = self.contacts.client(address).await.map_err(anyhow::Error::msg)?;
-            anyhow::Ok(client.offer_vhost(export).await?.to_string_lossy().into_owned())
-        };
-        let offered = timeout(GIVE_UP_AFTER, offer).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        let offered = self.contacts.ask(address, GIVE_UP_AFTER, async |client| client.offer_vhost(export).await).await;
+        let offered = offered.map(|path| path.to_string_lossy().into_owned()).map_err(anyhow::Error::msg);
         offered.with_context(|| format!("{host} can't offer {export} over vhost-user"))
     }
 
