@@ -27,7 +27,8 @@ In `workday` all 533 disks open at once, so each op of a start adds 0.2 s. Then 
 | Writes of 512 KiB; of 1 MiB | `login` has 9,000 and 13,000 fewer read-backs, but a p99 of 44.7 and 59.2 s for 39.2 | Dropped |
 | Take a closed head from etcd, and let the rename check it | One op less. But an attach to a folder that has gone back would leave a log that nothing ends | Not built |
 
-The renaming request is never sent to another host, which gets a plain create. So the previous release needn't know it.
+The renaming request is never sent to another host, which gets a create and then a delete. So the previous release needn't know it.
+At first the delete was left to the next sweep. A copy that was made file by file then missed the newest record, found an old one, and silently gave a state from before a drain.
 
 ## What can't be reached this way
 

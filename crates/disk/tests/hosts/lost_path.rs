@@ -4,7 +4,7 @@ use crate::faults::io_error;
 use crate::guests::{Client, write_of};
 use crate::rig::{Rig, incarnation};
 use blockpool_block::AttachmentChange::{Attach, Detach, HandoverFrom};
-use blockpool_block::{DiskId, Token};
+use blockpool_block::{DiskId, Folder, Token};
 use blockpool_disk::{Command, Reply, Request, Switches};
 use std::ops::Range;
 use std::time::Duration;
@@ -55,6 +55,21 @@ fn a_backup_is_served_and_leaves_the_disk_with_its_guest() {
         rig.mend_array();
         rig.run(10);
         assert_eq!(rig.unlogged_blocks(0, disk), 0);
+    });
+}
+
+/// A copy that is made file by file may miss the newest record, and would take an old one for it (P139).
+#[test]
+fn helpers_leave_no_old_records() {
+    with_lost_owner(|Scene { mut rig, disk, guest, .. }| {
+        for block in 2..6 {
+            rig.run(12);
+            rig.write(guest, block, 1);
+        }
+        rig.run(12);
+        let files = rig.array.files(Folder::Disk(disk));
+        let count = |suffix| files.iter().filter(|file| file.ends_with(suffix)).count();
+        assert_eq!((count(".counted"), count(".begun")), (1, 0), "{files:?}");
     });
 }
 
