@@ -63,6 +63,10 @@ const SWAMPED_INTERVALS: u32 = 3;
 const SLACK: Duration = Duration::from_millis(2);
 /// However slow the array has been, an op delays the next by no more than this.
 const LONGEST_GAP: Duration = Duration::from_millis(500);
+/// Above this, the mean would take many seconds of gaps to follow an array that has become quick again.
+const SLOW_SECONDS: f64 = 0.25;
+/// So gaps then go by at most this many times the last answer's latency.
+const LAST_ANSWERS: f64 = 16.0;
 /// A request that has taken this many times the usual latency no longer holds up the host's other disks.
 const HUNG_LATENCIES: f64 = 10.0;
 const HUNG_AT_THE_LATEST: Duration = Duration::from_secs(1);
@@ -99,6 +103,8 @@ pub(crate) struct Pacer {
     /// When the gap before `next_send` began, and for how many ops it is.
     gap_since: (Time, usize),
     mean_seconds: f64,
+    /// Of any paced request. The mean is only of writes.
+    last_seconds: f64,
     /// The window has held a request back since the last answer. Only then does it grow.
     was_limited: bool,
 }
@@ -122,6 +128,7 @@ impl Pacer {
             next_send,
             gap_since: Default::default(),
             mean_seconds,
+            last_seconds: mean_seconds,
             was_limited,
         }
     }
@@ -234,10 +241,27 @@ impl Pacer {
     }
 
     fn leave_gap(&mut self, now: Time, ops: usize) {
-        let pace = if self.is_urgent(now) { 1.0 } else { self.idle.share_of_pace(now) };
-        let gap = Duration::from_secs_f64(ops as f64 * self.mean_seconds / (self.window(now) * pace));
         self.gap_since = (self.next_send.max(now.earlier_by(SLACK).unwrap_or_default()), ops);
-        self.next_send = self.gap_since.0 + gap.min(LONGEST_GAP * ops as u32);
+        self.next_send = self.end_of_gap(now);
+    }
+
+    fn end_of_gap(&self, now: Time) -> Time {
+        let (since, ops) = self.gap_since;
+        let pace = if self.is_urgent(now) { 1.0 } else { self.idle.share_of_pace(now) };
+        let seconds = if self.is_mean_outdated() { LAST_ANSWERS * self.last_seconds } else { self.mean_seconds };
+        since + Duration::from_secs_f64(ops as f64 * seconds / (self.window(now) * pace)).min(LONGEST_GAP * ops as u32)
+    }
+
+    fn is_mean_outdated(&self) -> bool {
+        self.mean_seconds > SLOW_SECONDS.max(LAST_ANSWERS * self.last_seconds)
+    }
+
+    /// A paced request has returned after this long.
+    pub fn note_answer(&mut self, now: Time, took: Duration) {
+        self.last_seconds = took.as_secs_f64();
+        if self.is_mean_outdated() {
+            self.next_send = self.next_send.min(self.end_of_gap(now));
+        }
     }
 
     pub fn forget_hung(&mut self, now: Time) {

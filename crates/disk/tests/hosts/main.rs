@@ -8,6 +8,7 @@ mod rig;
 
 mod attachments;
 mod cached_reads;
+mod catching_up;
 mod closed_readers;
 mod costs;
 mod damage;
