@@ -54,10 +54,15 @@ An attach alone takes longer, 1.5 to 1.8 s against 0.8 to 1.0, since it now incl
 
 As built, the model gives `workday` 6.57 s, `burst-wide` 25 ms, `login` 49.9 s and `morning-few-ops` 18.4 s. The oldest write of `path-stalling` and of `path-longer` is 8.5 s old.
 
+## After a slow array
+
+The pacer's gaps go by the mean latency, which only writes move, each by an eighth. After an array had taken a second for each answer, hosts thus left it idle for 9 to 17 s, with writes half a minute old.
+Now, while the mean is above 0.25 s, gaps go by at most 16 times the last answer of any kind. Hosts are then late for 0.5 to 5.4 s. These are four hosts in virtual time, and the mean itself is as before.
+
 ## What is left
 
 - `morning-few-ops` still waits a third longer than with no floor, and 1.7 times as long as at 413b4366. Hosts try freely until their buffers fill. If the floor begins at 6.25 s and not at 5, it waits 16.9 s, but three hosts then logged up to 14.7 s late in an earlier design.
 - `login` still waits a fifth longer than with no floor. We have not traced that.
 - `stream` has one writer on each host, so no rounds. It waits 128 s against 112 with no floor, and its oldest write is 27 s old against 16.
-- A crowded host that has failed three times tries only every 32 s. If a full array turns into one with a slow path just then, its writes stay late for that long.
+- A crowded host that has failed three times tries only every 32 s. If a full array turns into one with a slow path just then, its writes stay late for that long: 18 to 36 s in `catching_up.rs`, behind 40 to 200 ms.
 - With 33 guests on each host, 20,000 ops and a jittery, longer or stalling path, the oldest write of `workday` is 8.2, 7.1 and 6.9 s old.
