@@ -46,7 +46,10 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
     if disturbs_guest(disk, &head, &plan, aim) {
         probe::run(disk).await?;
     }
-    if !matches!(aim, Aim::Tidy { .. }) {
+    if matches!(aim, Aim::Tidy { .. }) {
+        // The disk's readers would wait for a head that a full etcd can't take, and upkeep can wait.
+        probe::etcd(disk).await?;
+    } else {
         disk.change(|state| state.tidier = None);
     }
     let mut refusal = None;
