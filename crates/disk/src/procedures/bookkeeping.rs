@@ -114,7 +114,8 @@ pub(crate) async fn sweep(disk: Disk, epoch: Epoch) {
             let is_damaged = state.troubles.is_damaged();
             let owner = state.serving().filter(|it| it.swept != Some(counted.view.checkpoint()) && !is_damaged)?;
             // A guest's start is the array's busiest time, and this can wait for the first checkpoint, or for the close.
-            let can_wait = owner.is_base_swept && counted.view.checkpoint().epoch() != epoch && state.waiters == 0;
+            let is_wanted = state.waiters > 0 || shown.is_some();
+            let can_wait = owner.is_base_swept && counted.view.checkpoint().epoch() != epoch && !is_wanted;
             Some((if can_wait { state.idle_from(&disk)? } else { Time::default() }, counted.view.clone()))
         });
         let counted = next.await;

@@ -1,6 +1,8 @@
 //! What a guest's start and its batches ask of the array.
 
+use crate::faults::io_error;
 use crate::rig::Rig;
+use blockpool_disk::Command;
 use std::time::Duration;
 
 #[test]
@@ -32,4 +34,21 @@ fn a_small_batch_takes_a_write_a_read_back_and_a_record() {
     });
     // The first batch makes its segment, and the host looks at the reserve now and then.
     assert_eq!(ops.min(), Some(3));
+}
+
+#[test]
+fn a_sweep_that_has_failed_is_not_put_off_again_with_its_trouble_showing() {
+    let mut rig = Rig::of(3);
+    let disk = rig.create();
+    rig.run(40);
+    rig.attach(0, disk);
+    rig.fail(io_error(), |_| true);
+    let drain = rig.begin(0, disk, Command::Drain);
+    rig.run(5);
+    assert_ne!(rig.status(0, disk).trouble, None);
+    rig.give(0, rig.now, move |host| host.cancel_command(drain));
+    rig.run(1);
+    rig.mend_array();
+    rig.run(20);
+    assert_eq!(rig.status(0, disk).trouble, None);
 }
