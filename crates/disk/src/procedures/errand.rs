@@ -1,6 +1,7 @@
 //! One request to the array that a helper makes for another host: both sides of that exchange.
 
 use super::ask::REPEAT_AFTER;
+use crate::interface::head::Head;
 use crate::interface::message::{Answer, Errand, MESSAGE_BLOCKS, Message, Question};
 use crate::policy::paths::SILENCE;
 use crate::runtime::signal::Finally;
@@ -116,6 +117,9 @@ fn bytes_of(errand: &Errand) -> Option<usize> {
         Errand::Folder(Write { offset, payload, .. }) => Some(payload.iter().map(Payload::length).sum())
             .filter(|bytes: &usize| bytes.is_multiple_of(BLOCK_BYTES) && offset.is_multiple_of(BLOCK_BYTES as u64)),
         Errand::Folder(ListFolders | Publish { .. } | RemoveFolder { .. } | Close { .. }) => None,
+        Errand::Folder(SwapHead { from, to, .. }) => {
+            [from, to].into_iter().all(|name| Head::try_from(name.clone()).is_ok()).then_some(0)
+        }
         Errand::Folder(_) => Some(0),
     }
 }
