@@ -194,7 +194,8 @@ impl Driver {
             self.next_tidy = now + TIDY_INTERVAL;
             self.shards.tidy_links(self.about.cell);
         }
-        let withheld = (self.overrun.check(now).unwrap_or(self.withheld_bytes.0), self.shards.hit_workers_bytes());
+        let in_use = self.shards.hit_workers_bytes() + self.overrun.bytes_for(self.host.disk_client_count());
+        let withheld = (self.overrun.check(now).unwrap_or(self.withheld_bytes.0), in_use);
         if std::mem::replace(&mut self.withheld_bytes, withheld) != withheld {
             self.host.withhold_memory(withheld.0 + withheld.1);
         }

@@ -14,6 +14,9 @@ const ALLOWANCE_BYTES: usize = 32 << 20;
 const MARGIN_SHARE: usize = 128;
 const BYTES_WITHHELD_FOR_EACH: usize = 2;
 const MOST_WITHHELD_SHARE: usize = 16;
+/// The allowance covers the tasks, figures and watches of so many clients' disks, and each further one takes this much.
+const CLIENTS_IN_ALLOWANCE: usize = 64;
+const CLIENT_BYTES: usize = 64 << 10;
 
 pub struct Overrun {
     memory_bytes: usize,
@@ -26,7 +29,12 @@ impl Overrun {
         Overrun { memory_bytes, withheld_bytes: 0, next_check: Time::default() }
     }
 
-    /// How much to withhold from the cache in all, if that has grown.
+    /// What the cache must leave to a crowd beforehand, since an overrun can't be undone.
+    pub fn bytes_for(&self, clients: usize) -> usize {
+        (clients.saturating_sub(CLIENTS_IN_ALLOWANCE) * CLIENT_BYTES).min(self.memory_bytes / MOST_WITHHELD_SHARE)
+    }
+
+    /// How much to withhold from the cache for overruns, if that has grown.
     pub fn check(&mut self, now: Time) -> Option<usize> {
         if now < self.next_check {
             return None;
