@@ -4,10 +4,10 @@
 The code, the model, `check/san` and `docs/san.md`, which this page names, are in that patch. [The manual](../docs/array.md#an-array-that-offers-only-luns) says what such a site can do today.
 
 **What was shown.** One host at a time mounts XFS on the LUN and exports it, under a SCSI reservation and a lease that its kernel enforces. On four emulated machines, gateways were
-killed, paused and cut off under load, and no write was lost. A deposed gateway answered nothing, and did answer once its lease was taken out. A model checks the rules.
+killed, paused and cut off under load, and no write was lost. A model checks the rules. `make check-san` passed once in an unbroken run, before the fixes of [the second look](#a-second-look).
 
-**What is missing.** `make check-san` has never passed in one unbroken run. Planned handovers stall for 7.5 to 17 s against an aim of 5, and a killed service once for 34.6 s against 25.
-No real array has been tried. [The rest](#not-done) is listed below.
+**What is missing.** Two hosts with the same initiator name can both mount and write, and nothing refuses them. Root on any machine in the hosts' subnet can use the export.
+The whole check has not run since the last fixes. Planned handovers stall for 5.7 to 17 s against an aim of 5. No real array has been tried. [The rest](#not-done) is listed below.
 
 **The problem.** blockpool needs a shared mount, and many aging arrays speak only iSCSI or Fibre Channel.
 
@@ -86,10 +86,48 @@ With the nftables rules flushed on the old gateway, the scene `deposed` fails: t
 
 A synced write of 64 KiB took 3.27 commands as an append and 3.13 as an overwrite, and 1.81 with 16 at a time. Those include the gateway's four commands a second. The gateway received 1.01 times its size, and sent 1.08 times.
 
+## A second look
+
+**The unbroken run** took 33 minutes, with a release build on 5 cores, while the machine's load was 25 to 170. It read back 9,218 writes without daemons and 6,612 with them, and `xfs_repair` found nothing.
+
+| The array's longest stall, in seconds | `handover` | `power-loss` | `pause` | `lan-cut` | `san-cut` | `service-killed` | `service-hangs` | `path-cuts` |
+|---|---|---|---|---|---|---|---|---|
+| Files only | 6.8 | 14.9 | 13.4 | 13.1 | 15.8 | 15.0 | 8.3 | 15.8 |
+| With daemons | 9.7 | 16.0 | 17.3 | 13.2 | 18.2 | 21.1 | 13.2 | 15.5 |
+
+**Two mounts, which is not fixed.** hv1 and hv2 were given one initiator name, as hosts cloned from one image have. hv1 was paused with its service stopped, and hv2 took over and synced a file.
+Then hv2 was paused and hv1 resumed. It synced a file of its own on its old mount, where it didn't see hv2's. The array knows a path by the initiator's name and the session's number, so hv2's key admitted hv1.
+
+**Six faults were fixed.** Each test failed without its fix, and passes with it.
+
+| The fault | The fix | The test |
+|---|---|---|
+| After `nft flush ruleset`, a deposed gateway whose service hung confirmed the old head | The lease's rule marks packets, and a filter of `tc` drops those without the mark | `deposed`, which now flushes the rules too |
+| After `exportfs -ra` on the gateway, reads failed with `EACCES` | The export is also in `/etc/exports.d` | `reloads` |
+| A gateway whose paths refused all data stayed in office | It reads a block each second, and stands down after 20 s without one. The stall was 35.9 s | `paths-on-standby` |
+| So did one whose NFS server had been stopped | It looks at the number of threads | `nfs-stopped` |
+| A service that was stopped left its own client connected from the floating address, the likely cause of the wait of 216 s | The connection is ended when the address is given up | `service-stopped` |
+| A host that knows no etcd, as after a failed `join`, took itself for wanted, and as gateway would evict every challenger. Found by reading | It is never wanted | A unit test in `hints.rs` |
+
+Those five scenes, `full-lun`, `reboot` and `handover` then passed in one run without daemons, with 4,416 writes read back. CI's scene passed through nextest, in 110 s.
+
+**These held, once each:** a full LUN whose gateway moves; an orderly stop and a new boot of the gateway, with a stall of 5.7 s; `init --lun` run again after a power cut just past the formatting;
+and a host without the LUN, which joined, made a disk, and waited 11 s while the only candidate's service restarted. The last two have no scene.
+
 ## Not done
 
-- One unbroken run of `make check-san`. Each scene has passed with and without daemons, but in several runs, and most before the last fixes.
+Before it ships:
+
+- Refuse a candidate whose initiator name another host has, also if it gets the LUN after `join`. READ FULL STATUS names each key's initiator. The model assumes that paths differ.
+- Export only to the site's hosts. Guests that are bridged into the hosts' subnet can read and write every disk. A host mounts before it joins, so `join` has to prove its token to the gateway first.
+- Run `make check-san` whole on the last fixes. Its new scenes have not run beside daemons.
+- Meet the 5 s of a planned handover, or measure it on real machines. The stall of 34.6 s after a killed service was not seen again, and is not explained.
+
+Also open:
+
 - No real array, Fibre Channel, or ALUA with paths that differ. Such paths are sorted into two groups once, when the table is made.
-- A path that answers for reservations and fails all data keeps a gateway in office that can't serve.
+- The rig's systemd has none of a distribution's own units, so `reboot` shows little about the order of a real shutdown. `init` was not interrupted inside `mkfs.xfs`.
+- By reading: if the host of an interrupted `init` is lost between reserving and formatting, no other can use that LUN until its reservation is cleared, and the manual has no step for that.
+- By reading: without its nftables rules, a deposed gateway whose service hangs still answers ARP, and can draw hosts away from its successor. They wait, and get no answer from it.
 - A write that one path has given up on, and that lands after its repeat by the other, is left to the initiator, as with any multipath device.
 - Throughput, and recovery after a load that fills the log. The emulated machines manage a few dozen writes a second.
