@@ -76,7 +76,7 @@ No cell reaches the target.
 - **The gain is in the first five minutes, while 0.3.0 moves blocks.** On quiet pairs the median is then 20.1 s against 13.1. In the last five minutes it is 13.4 against 13.2, since 0.3.0's hosts then hold the boots too.
 - **The slowest 1% are on starved machines with either build.** All 40 had lost over 3 of 6 cores with 7acca02a, and over 2.6 with 0.3.0. A boot waits for about 80,000 wake-ups of its guest, and each is slow there.
 - **Writes are over half of the wait,** and each waits for a round trip of about 2 ms. On a quiet pair they take 7.8 s against 8.1, and reads 4.8 against 6.0.
-- **We expected too much.** The target was set from runs on other machines, where 0.3.0 waited over 280 s after a restart. Here a quarter of its wait is 28.5 s, and only desktops on machines that lost under half a core came near that.
+- **We expected too much.** When the target was set, 0.3.0 had waited over 280 s after a restart, on other machines. Here a quarter of its wait is 28.5 s, and only desktops on machines that lost under half a core came near that.
 
 We have still not measured hosts that own their cores, a real network, or the lab's own images.
 
@@ -91,7 +91,7 @@ With 0.3.0 they were full from 934 s, as the desktops detached. Most machines' d
 ### An array that was slow by chance
 
 From 430 to 630 s of 7acca02a's run, the array's machine lost 1.7 cores, and its round trip rose to between 25 and 95 ms. For a minute the hosts logged 237 MB/s, where they need about 310.
-[The second run](where-the-time-goes.md) broke down in such a bout. This time there were 10 detours in all, and logging had caught up by 640 s.
+[The second run](where-the-time-goes.md) broke down in such a bout. This time there were 10 detours in all, and logging had caught up by 660 s. Two shorter bouts followed.
 But it was uneven: the median host's oldest write stayed under 10 s, while the worst reached 81 s. Before the bout none passed 8 s.
 
 ## A dead machine and a full link
@@ -125,7 +125,7 @@ The oldest write reached **217 s.** All was logged at 532 s, which is 5 s after 
 - **The link stayed full after the cap.** The array's machine gave at most about 390 MB/s, and lost up to 1.5 cores. Its round trip stayed at 150 to 440 ms. So there was little room to catch up, and the run doesn't show how a roomy array would do.
 - **A full link is used badly.** In the cap's second minute, 70% of what the array received counted as logged, against 95% before. 93 of the 118 hosts began 214 detours, and 123 connections to the array timed out.
   We suppose that the rest is writes sent twice, by hedges and after time-outs, but have not traced it.
-- **Some hosts starved while others caught up.** From 340 to 480 s the worst one logged almost nothing, and held up to 585 MB. Its pacer allowed it no ops in six of seven samples. The next two were much the same.
+- **Some hosts starved while others caught up.** From 340 to 480 s the worst one logged almost nothing, and held up to 585 MB. Its pacer allowed it no ops in seven of eight samples. The next two were much the same.
   All three had lost a connection to the array, and taken detours. We have not found the cause, and no test shows it yet.
 - **Guests hardly noticed once they ran.** Of the 1,010 desktops that powered on from 218 s, 40 stalled for over 3 s, and 38 of those while attaching and opening. The longest took 10.4 s.
 - **No disks went round.** There were 5,349 takeovers, or 2.7 a disk, against 2.6 with no fault. No membership expired.
