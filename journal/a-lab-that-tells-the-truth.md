@@ -113,4 +113,35 @@ The two builds' ranges overlap for all writes, so those ratios may be noise.
 | `cold` | 0.99 | 1 | met |
 | `boots` | 0.49 | 0.5 | met |
 
-`storm-small`, `storm-kill` and `login` were not measured in this way.
+## Later commits
+
+The method is the same. Seed 3 had been used for no tuning. No run failed or had an error.
+
+| p99 wait, s | Commit | Seed | 413b4366 | That commit | Ratio | Target | |
+|---|---|--:|--:|--:|--:|--:|---|
+| `workday` | 4d75c539 | 2 | 5.70, 5.04, 6.04 | 4.28, 3.90, 6.22 | 0.75 | 0.6 | missed |
+| `restart-alike` | b1aa4b66 | 1 | 6.36, 2.72, 2.57 | 1.06, 1.59, 1.07 | 0.39 | 0.45 | met |
+| `boots` | b1aa4b66 | 1 | 6.39, 9.44, 6.40 | 3.93, 4.55, 3.23 | 0.61 | 0.5 | missed |
+| `boots` | 00719184 | 3 | 6.79, 7.14, 6.83 | 3.43, 4.00, 3.46 | 0.51 | 0.5 | missed |
+| `boots-vhost`, against that `boots` | 00719184 | 3 | | 2.44, 2.37, 2.02 | 0.35 | 0.25 | missed |
+| `one-boot-vhost`, against `one-boot-rival` | 00719184 | 3 | 0.308, 0.356, 0.367 | 0.556, 0.498, 0.445 | 1.40 | 0.9 | missed, and slower |
+| `morning-alike` | 00719184 | 3 | 2.52, 2.74, 2.51 | 1.45, 1.34, 1.46 | 0.58 | | |
+| `cold` | 00719184 | 3 | 9.90, 10.51, 10.51 | 10.34, 10.25, 10.46 | 0.98 | 1 | met, within the noise |
+| `workday` | 219a252f | 3 | 5.49, 5.35, 4.59 | 3.97, 3.83, 6.22 | 0.74 | 0.6 | missed |
+| `login` | 219a252f | 3 | 40.7, 42.5, 40.0 | 55.4, 52.2, 51.5 | 1.28 | 0.7 | missed, and slower |
+| `storm-small` | 15ace60d | 3 | 12.54, 11.92, 11.98 | 11.72, 11.62, 11.51 | 0.97 | 0.85 | missed |
+
+| Cores kept waiting in each run, s | 413b4366 | That commit |
+|---|--:|--:|
+| b1aa4b66 | 47, 33, 0 | 30, 29, 4 |
+| 00719184 | 0, 1, 1 | 12, 14, 4 |
+| 219a252f | 147, 41, 137 | 25, 120, 99 |
+| 15ace60d | 2, 1, 6 | 1, 1, 3 |
+
+- **`login` is slower in every run,** and most of all in the quietest. Its median wait rose from 28.1 s to 31.2. In two runs the extra wait is for reads: 8.3 s for the array against under 0.1, and 10 to 11 s for other hosts against 1 to 4. In the third it is for writes, 42 s against 32 to 38. The cause has not been traced.
+- In `one-boot-vhost`, hosts moved 48% to 50% as much as the desktop read, against 1.5% in `boots-vhost`. Whether that explains its wait is not known.
+- In `boots-vhost`, writes take 0.85 to 0.92 s of the wait, against 0.62 to 0.69 over NBD.
+- `storm-small`'s median wait fell from 0.96 s to 0.76.
+- The daemons' CPU for a request rose from 117 µs to 153 in `storm-small`, from 336 to 392 in `cold`, and from 52 to 68 in `boots`. In `morning-alike` it fell from 182 to 109, and the blocks moved from 94% of what was read to 1.9%.
+
+`warm`, `restart`, `rollout` and `rehearsed` were not measured again, and the rows with a fault were not measured in this way.

@@ -2,7 +2,7 @@
 
 **The question.** The work on speed was steered by [the model](storm-model.md). Do its gains show on real processes? Those in writing do. Cold storms wait as long as before.
 
-[benchmarks.md](../docs/benchmarks.md) has the method. Runs are listed by seed: 7301, 7302 and 7303. Every finished run ended with status 0, no wrong read and no error.
+[The method](#the-medians-and-the-method) is below. Runs are listed by seed: 7301, 7302 and 7303. Every finished run ended with status 0, no wrong read and no error.
 
 ## In turn: d766f73 and de8aed7e
 
@@ -54,3 +54,35 @@ Six runs were cut off by the limit of 630 s, and gave no figures: the third `alo
 - The night gained nothing in its one run, which reports 551,061 read ops. Six hosts have room for less than a fifth of the images, where the full storm's have room for all. The crowded machine may also hide a gain.
 - A warm boot in `alone` read 134 and 31 MiB from the array, against 1.5 in 0.2.0.
 - A boot costs 1,330 write ops in `storm-head`, but about 1,670 in `alone`.
+
+## The medians, and the method
+
+Each build was played by its own `blockpool-lab run`. *Write ops* are all array ops but reads, the drain's included. The machine was a virtual one with 32 cores of an AMD EPYC. Ranges are in brackets.
+
+Three runs each of d766f73 and de8aed7e, in turn and with the same seeds. All start cold. `storm-small` had the machine to itself, and the other two shared it.
+
+| load | figure | 0.2.0 | de8aed7e | ratio |
+|---|---|--:|--:|--:|
+| `storm-small` | p99 wait, s | 12.1 (11.9 to 12.5) | 12.3 (12.1 to 12.6) | 1.02 |
+| | write ops, thousands | 124.7 (124.6 to 124.7) | 55.0 (54.7 to 55.1) | 0.44 |
+| | CPU for a request, µs | 133 (130 to 140) | 116 (114 to 121) | 0.87 |
+| `workday --spread 40s`, in place of five minutes | p99 wait, s | 10.0 (9.9 to 10.3) | 7.1 (6.8 to 7.4) | 0.71 |
+| | write ops, thousands | 170 (169 to 172) | 58.7 (58.2 to 59.3) | 0.35 |
+| | drain, s | 50.8 (50.5 to 51.0) | 6.0 (5.7 to 6.1) | 0.12 |
+| `storm-head` | p99 wait, s | 71.3 (71.2 to 78.0) | 69.0 (68.2 to 69.3) | 0.97 |
+| | write ops, thousands | 48.1 (48.0 to 48.3) | 16.0 (15.9 to 16.2) | 0.33 |
+| | read ops, thousands | 608 (601 to 613) | 673 (667 to 675) | 1.11 |
+
+## The medians on a crowded machine
+
+These are of 4c7052ba. Up to eight labs ran at once, and the machine's cores were often kept waiting, so the times are rough.
+
+| load | runs | figure | 4c7052ba | compared with |
+|---|--:|---|--:|---|
+| `servers` | 3 | p99 wait, s | 11.7 (11.6 to 16.5) | 31.4 (27.7 to 31.5) with `--against array` |
+| | | read ops, thousands | 45.5 (44.2 to 46.2) | 38.8 (38.0 to 39.1) likewise |
+| `alone --sample 1 --hosts 2 --memory 6GB --array-iops 20000` | 2 | a boot's write ops | 1,627 and 1,713 | 3,738 (3,698 to 3,740) in three runs of 0.2.0 |
+| `burst` | 2 | writes taken | 99.3% and 99.5% | |
+| | | longest write, s | 0.8 and 1.1 | |
+| | | drain, s | 12 and 13 | |
+| `storm-head --start overnight` | 1 | p99 wait, s | 71.5 | no better than cold, above |
