@@ -75,3 +75,10 @@ The daemon still ends with that call, after all its work is done. It could crash
 
 `scripts/lint-scripts` runs ShellCheck, Ruff and mypy on every script that `scripts/unlinted` doesn't list. That list has the older files, less the shell scripts that passed as they were.
 Asking git which files are new would fail in a shallow clone.
+
+## A failure that is not traced
+
+At 15ace60d two series of `disk reopen … --accept-damage … of a half-written clone` failed in their first trial, at the same moment, while the machine's load was about 200. The five other series passed, and so did 21 repeats of that trial on a quiet machine.
+The test copies a folder, writes the disk again, and puts the copy back. The reopen then found the folder ending at its first epoch, and said so, where the test expects the copy's drained write.
+
+In one of the labs a host was sending its requests through others just then. So we suppose that a late copy of a delete removed a file that the test had put back. The copy may also have met the disk's upkeep. Neither has been shown.
