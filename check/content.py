@@ -16,13 +16,18 @@ import zlib
 from dataclasses import dataclass
 
 BLOCK, CELLS = 4096, 4
-CUTS = (0, 512, 1531, 3072, BLOCK)
+CUTS = [0, 512, 1531, 3072, BLOCK]
 LENGTHS = [end - start for start, end in zip(CUTS, CUTS[1:])]
 HEADER = struct.Struct("<IIQ")
 SHARED_TAG, NO_HEADER = 0x53484152, bytes(HEADER.size)
 IMAGE = -(1 << 30)  # the image's own content. IMAGE - n is what it has n blocks further on
 UNREADABLE = "an unreadable block"
 NOISE = random.Random(0).randbytes((1 << 20) + BLOCK)
+
+
+def use_whole_sectors():
+    """virtio can't address less. Call it before anything is written."""
+    CUTS[2], LENGTHS[1], LENGTHS[2] = 1536, 1024, 1536
 
 
 def image_value(cell):

@@ -13,6 +13,7 @@ import signal
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import nbd_wire as wire
@@ -22,14 +23,14 @@ from content import BLOCK, CELLS, Shape, blocks_written_by, encode, image_value
 from guest import read, stray_write
 from lab import SceneFailed
 from proxmox import migrate_around
-from rig import DISKS, Stuck, copy
+from rig import DISKS, Rig, Stuck, copy
 
 ANY, FILES, MOUNT, SLOW = ["stand-in", "files", "mount"], ["files", "mount"], ["mount"], ["stand-in", "mount"]
 MIB = 1 << 20
 EPISODES = {}
 
 
-def episode(backends):
+def episode(backends: list[str]) -> Callable[[Callable[[Rig], None]], Callable[[Rig], None]]:
     def register(play):
         EPISODES[play.__name__] = (play, backends)
         return play
@@ -2736,7 +2737,7 @@ class _SecondCopy:
         rig, disk, host, draw = self._rig, self.attachment.disk, self.attachment.host, self._draw
         while True:
             with contextlib.suppress(OSError, asyncio.TimeoutError):
-                connection = self._connection = await asyncio.wait_for(wire.Connection.open(rig.lab.sockets[host], self.attachment.export), 10)
+                connection = self._connection = await asyncio.wait_for(rig.manager.connect(self.attachment, rig.lab.sockets[host]), 10)
                 connection.may_be_revoked = True
                 with contextlib.closing(connection):
                     while not connection.is_closed:

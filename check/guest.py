@@ -5,6 +5,8 @@ up to three connections. Like QEMU it sends unanswered writes again when it reco
 
 Its manager attaches when it starts or restarts, and attaches `--incoming` and hands over when it migrates. It reconnects with no command,
 unless it has several connections: nothing is promised to a client that repeats writes under such a token, so it gets a new one.
+
+Over vhost-user it has one device with up to three rings. That reconnects by itself, and a migration takes the rings along if they stop in time.
 """
 
 import asyncio
@@ -136,14 +138,22 @@ class Guest:
             if self._handover and not self._handover.done():
                 return
             incoming = await self._manager.attach_incoming(self.disk, host, self._connection_count(), self.habits.patience or 10)
+        link = self._link
+        if incoming and incoming.vhost_socket and await link.connections[0].migrate(incoming.vhost_socket, 1):
+            link.host, link.attachment, link.has_moved = host, incoming, True
+            self._record.add("connected", disk=self.disk, host=host, connections=1)
+        else:
+            await self._leave_when_idle()
+        self._former_host, self.host, self.attachment = self.host, host, incoming
+        if incoming:
+            self._incoming, self._handover = incoming, self._manager.end_later("handover", source, HANDOVER_SECONDS)
+
+    async def _leave_when_idle(self):
         self._is_held = True
         for _ in range(100):
             await asyncio.sleep(0.01 if self._waiting else 0)
         self._is_held = False
         self._leave()
-        self._former_host, self.host, self.attachment = self.host, host, incoming
-        if incoming:
-            self._incoming, self._handover = incoming, self._manager.end_later("handover", source, HANDOVER_SECONDS)
 
     def _is_incoming(self, link):
         return link.attachment is self._incoming and not self._handover.done()
@@ -156,7 +166,7 @@ class Guest:
         return self._draw.choice([host for host in self._sockets if host != self.host and host not in self.avoided] or [self.host])
 
     def _connection_count(self):
-        return self._draw.choice([1, 1, 2, 3])
+        return 1 if self._manager.is_vhost else self._draw.choice([1, 1, 2, 3])
 
     def _leave(self, keep_token=True):
         if self._link:
@@ -181,7 +191,8 @@ class Guest:
                     raise OSError("not attached")
             link.attachment = attachment = self.attachment
             for _ in range(attachment.connections if attachment else self._connection_count()):
-                opening = wire.Connection.open(self._sockets[link.host], attachment.export if attachment else self.disk, self._draw.random() < 0.7)
+                socket, structured = self._sockets[link.host], self._draw.random() < 0.7
+                opening = self._manager.connect(attachment, socket, structured, reconnects=True) if attachment else wire.Connection.open(socket, self.disk, structured)
                 link.connections.append(await asyncio.wait_for(opening, patience))
                 link.connections[-1].may_be_revoked = self._has_rival
             self._link, self._heard = link, time.monotonic()

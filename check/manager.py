@@ -4,10 +4,15 @@ import asyncio
 import contextlib
 import json
 import os
+import random
 import subprocess
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+
+import nbd_wire
+import promises as P
+from vhost_wire import MOST_RINGS, Device
 
 
 @dataclass(frozen=True)
@@ -16,6 +21,7 @@ class Attachment:
     host: str
     token: str
     connections: int  # With more than one it is --multi-conn, and no write may be repeated under it.
+    vhost_socket: str | None
 
     @property
     def export(self) -> str:
@@ -25,9 +31,25 @@ class Attachment:
 class Manager:
     """A command that has no end within its limit is killed, and counts as failed."""
 
-    def __init__(self, program: Path, config: Path, record: Callable[..., int]) -> None:
+    def __init__(self, program: Path, config: Path, record: Callable[..., int], is_vhost: bool) -> None:
         self._program, self._environment, self._record = program, os.environ | {"BLOCKPOOL_CONFIG": str(config)}, record
         self._owed: set[asyncio.Task[None]] = set()
+        self.is_vhost = is_vhost
+
+    async def connect(
+        self, attachment: Attachment, nbd_socket: str, structured: bool = False, reconnects: bool = False
+    ) -> nbd_wire.Connection | Device:
+        """Only a vhost-user device can reconnect by itself."""
+        if attachment.vhost_socket:
+            rings = random.Random(attachment.token).randint(1, MOST_RINGS)
+            return await Device.open(attachment.vhost_socket, rings, reconnects, self.note_of_rings)
+        connection: nbd_wire.Connection = await nbd_wire.Connection.open(nbd_socket, attachment.export, structured)
+        return connection
+
+    def note_of_rings(self, what: str, is_allowed: bool) -> None:
+        self._record("observed", promises=[P.RINGS], held=is_allowed, what=what)
+        if is_allowed:
+            self._record("figure", name=what, value=1)
 
     async def attach(self, disk: str, host: str, connections: int = 1, limit: float = 70) -> Attachment | None:
         """For a VM that starts. An earlier one may linger."""
@@ -66,10 +88,11 @@ class Manager:
         await asyncio.gather(*self._owed, return_exceptions=True)
 
     async def _add(self, disk: str, host: str, connections: int, limit: float, *how: str) -> Attachment | None:
-        output = await self._run(
-            limit, "attach", disk, "--host", host, *how, "--json", *["--multi-conn"] * (connections > 1)
-        )
-        return Attachment(disk, host, json.loads(output.splitlines()[0])["token"], connections) if output else None
+        options = ["--json", *["--multi-conn"] * (connections > 1), *["--vhost-user"] * self.is_vhost]
+        if not (output := await self._run(limit, "attach", disk, "--host", host, *how, *options)):
+            return None
+        answer = json.loads(output.splitlines()[0])
+        return Attachment(disk, host, answer["token"], connections, answer.get("vhost_user_socket"))
 
     async def _run(self, limit: float, *words: str) -> str | None:
         command = await asyncio.create_subprocess_exec(

@@ -1,4 +1,4 @@
-"""Names for the numbers in docs/promises.md."""
+"""Names for the numbers in docs/promises.md, and in the first table of docs/promises-in-detail.md."""
 
 import re
 from pathlib import Path
@@ -17,8 +17,11 @@ IRREPLACEABLE, CLOCKS, WORKS_WHEN_FULL, NEIGHBOURS, TRUTH, UPGRADE, KEPT_ONCE, F
 NO_CRASH, MEMORY, BAD_INPUT, FLOODS, CONFINED, SOCKET, CERTIFICATES, NO_DUMPS = 54, 55, 57, 58, 59, 61, 62, 63
 REVOKED, SNAPSHOT_READER = 73, 77
 RESET, IMAGE_HELD, GROWTH = range(64, 67)
+MIGRATES_AWAY = 98
+RINGS, LOST_PATH, MIXED, FLOOR, PERSISTENT, PUSH, SET_SIZE, SETS_KEPT, REHEARSAL, ONLY_LOOKS, PINNED = range(202, 213)
 
 
 def texts():
-    page = (Path(__file__).resolve().parent.parent / "docs" / "promises.md").read_text()
+    docs = Path(__file__).resolve().parent.parent / "docs"
+    page = (docs / "promises.md").read_text() + (docs / "promises-in-detail.md").read_text().partition("## Cited by tests")[0]
     return {int(number): text for number, text in re.findall(r"^\| P(\d+) \| (.*?) \|", page, re.MULTILINE)}

@@ -87,7 +87,7 @@ class Client:
 
 
 class Rig:
-    def __init__(self, programs, folder, backend, replicas, seed, switches):
+    def __init__(self, programs, folder, backend, replicas, seed, switches, is_vhost):
         self.folder, self.draw, self.record = folder, random.Random(seed), Record(folder / "record")
         self.lab = Lab(programs, folder / "lab", backend, replicas, self.record)
         self.replicas, self.shapes, self.guests, self.disks, self._images = replicas, {}, {}, [], {}
@@ -97,13 +97,14 @@ class Rig:
         self._next_layouts = itertools.cycle(random.Random(f"{seed} {backend} {replicas}").sample(["plain", "layered"], 2))
         self.grown_sizes = {}  # Those that a disk may have, if it is larger than the part that its guest uses.
         self._switches, self.is_busy, self._neighbours, self._workers = switches, False, [], {}
+        self.is_vhost = is_vhost  # Writers use vhost-user. Readers of plain names and floods stay with NBD.
 
     # Setting the scene
 
     def up(self, spare_hosts=2, memory_mib=16, iops=20000, etcd_members=1, settings=(), latency_ms=5, racks=None):
         self._memory_mib = memory_mib = self.draw.choice([1024, 2048, 4096]) if self.is_busy else memory_mib
         self.lab.up(self.replicas + 1 + spare_hosts, memory_mib, iops, etcd_members, settings, latency_ms, racks, self._switches)
-        self.manager = Manager(self.lab.programs / "blockpool", self.lab.folder / "blockpool.toml", self.record.add)
+        self.manager = Manager(self.lab.programs / "blockpool", self.lab.folder / "blockpool.toml", self.record.add, self.is_vhost)
         self._loop = asyncio.new_event_loop()
         for work in [self._loop.run_forever, self._watch_processes, self._watch_array]:
             threading.Thread(target=work, daemon=True).start()
@@ -320,8 +321,9 @@ class Rig:
     @contextlib.contextmanager
     def client(self, disk, host, is_writer=True):
         """One that an episode steers. It leaves its attachment behind."""
-        export = self.attach(disk, host).export if is_writer else disk
-        connection = self.call(asyncio.wait_for(wire.Connection.open(self.lab.sockets[host], export), 60))
+        socket = self.lab.sockets[host]
+        opening = self.manager.connect(self.attach(disk, host), socket) if is_writer else wire.Connection.open(socket, disk)
+        connection = self.call(asyncio.wait_for(opening, 60))
         yield Client(self, disk, host, connection)
         self._loop.call_soon_threadsafe(connection.close)
 
@@ -603,12 +605,18 @@ class Rig:
             self.call(self.manager.close())
         self.record.flush()
 
+    def _memory_of(self, pid):
+        """In MiB. The kernel's peak would count the pages of vhost-user's guests, so there it is what the daemon has now."""
+        status = Path(f"/proc/{pid}/status").read_text()
+        peak, resident, shared = (int(re.search(rf"{name}:\s*(\d+)", status)[1]) >> 10 for name in ["VmHWM", "VmRSS", "RssShmem"])
+        return resident - shared if self.is_vhost else peak
+
     def _watch_processes(self):
         while not self._is_over:
             for host in self.lab.hosts:
                 should_run, pid = host in self.lab.should_run, self.lab.pid(host)
                 with contextlib.suppress(OSError, TypeError):
-                    self._peaks[host, pid] = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) >> 10
+                    self._peaks[host, pid] = max(self._peaks.get((host, pid), 0), self._memory_of(pid))
                 with contextlib.suppress(OSError):
                     for path in Path(f"/proc/{pid}/task").glob("*/comm") if self.is_busy else []:
                         if (name := path.read_text().strip()) in ("clients", "links", "hits"):
