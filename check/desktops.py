@@ -139,6 +139,7 @@ def _fight_over(sets: Sets) -> None:
     with _pinned_readers(rig, SCRATCH, before):
         succeeded = _contest(rig, [["desktops", *line.split()] for line in lines], claim)
         rig.observe([P.SET_SIZE], not any(succeeded[-2:]), f"one of {lines[-2:]} has succeeded")
+        sets.check_the_kept()
         _restart_holders(rig, rig.draw.choice([SCRATCH, *RUNNING]))
         sets.check_the_kept()
         is_whole = sets.content(SCRATCH) in [before, *sets.images.values()]
