@@ -9,7 +9,7 @@ use clap::{CommandFactory, Parser};
 use pulldown_cmark::{Event, Tag};
 
 /// Pages under docs/ that tell an operator to do nothing. Any other, a new one too, is a part of the guide.
-const FOR_DEVELOPERS: &str = "architecture design design-commands lab lab-faults measuring policies promises \
+const FOR_DEVELOPERS: &str = "architecture daemon design design-commands lab lab-faults measuring policies promises \
     promises-in-detail scenarios store-format storm-model";
 
 /// They say what commands promise, or list them all.
