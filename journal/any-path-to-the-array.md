@@ -107,6 +107,19 @@ Sending all requests both ways, with no detour, was not built: a path that is sl
 
 Such a path counts as lost only once a request has stuck for 10 s, so no disk moves because of a race.
 
+## Reads of images
+
+The check found that all this held only for blank disks. The pool read images by the host's own path alone. Other hosts pass by a home whose reads hang, but the host itself still took its share of the pages.
+With four hosts, 18 of a clone's 63 cold reads had no answer after 40 s. If the mount failed, the guest got errors.
+
+| Option | Against |
+|---|---|
+| A guest that has waited a second asks the page's second home | Each such read costs that second. It does nothing for errors, for block status, or for a host that doesn't share. With the array hung for all, the asks spread to every host |
+| The host passes itself by as a home | The same for errors, and it is a second judge of the same path |
+| **The pool's reads go through the same code as the disks' requests** | A task for each read of the array. Boot traces are left out, since no guest waits for them and a missing one is usual |
+
+Only the last was built.
+
 ## What is left
 
 - A drain of a plain disk with a guest, and a flush with write-through, wait for the owner's own path (S13).

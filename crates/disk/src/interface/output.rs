@@ -5,7 +5,7 @@ use super::client::{ConnectionId, HangUp, Reply, RequestId};
 use super::command::{CommandError, Outcome};
 use super::etcd::EtcdOp;
 use super::message::Message;
-use blockpool_block::{ArrayOp, Block, BlockRange, DiskId, Fingerprint, FolderOp, Image, Incarnation};
+use blockpool_block::{ArrayOp, ArrayResult, Block, BlockRange, DiskId, Fingerprint, FolderOp, Image, Incarnation};
 use blockpool_store::Position;
 use std::fmt;
 
@@ -62,6 +62,11 @@ pub enum Output {
     Fetch {
         tag: u64,
         fingerprints: Vec<Fingerprint>,
+    },
+    /// Answers `read_for_pool`.
+    ReadForPool {
+        tag: u64,
+        result: ArrayResult,
     },
     /// For the pool, whose answer goes to `handle_surveyed`.
     SurveyImage {

@@ -2,17 +2,21 @@
 
 use super::ask::REPEAT_AFTER;
 use crate::interface::head::Head;
-use crate::interface::message::{Answer, Errand, MESSAGE_BLOCKS, Message, Question};
+use crate::interface::message::{Answer, Errand, LogId, MESSAGE_BLOCKS, Message, Question};
 use crate::policy::paths::SILENCE;
 use crate::runtime::signal::Finally;
 use crate::state::disk::Disk;
 use crate::state::shared::Shared;
 use blockpool_block::{
-    ArrayOp, ArrayReply, BLOCK_BYTES, Folder, FolderError, FolderOp, FolderReply, FolderResult, Incarnation, Payload,
+    ArrayOp, ArrayReply, BLOCK_BYTES, DiskId, Folder, FolderError, FolderOp, FolderReply, FolderResult, Incarnation,
+    Payload,
 };
 use blockpool_store::Epoch;
 use futures::channel::oneshot;
 use std::ops::Range;
+
+/// A helper keeps each errand under a disk. Those that read an image belong to none, and go under this id.
+pub(crate) const NO_DISK: DiskId = DiskId(u64::MAX);
 
 /// An empty file that is made and deleted, to see whether a folder takes changes.
 const PROBE: &str = "probe";
@@ -40,9 +44,9 @@ pub(super) async fn probe(folder: Folder, ask: impl AsyncFn(FolderOp) -> FolderR
 }
 
 /// None if the helper has failed, refused or fallen silent.
-pub(super) async fn send(disk: &Disk, helper: Incarnation, errand: &Errand) -> Option<Answer> {
+pub(super) async fn send(shared: &Shared, disk: DiskId, helper: Incarnation, errand: &Errand) -> Option<Answer> {
     let Errand::Folder(op @ (FolderOp::Read { bytes, .. } | FolderOp::ReadBack { bytes, .. })) = errand else {
-        return exchange(disk, helper, errand).await;
+        return exchange(shared, disk, helper, errand).await;
     };
     let mut parts = Vec::new();
     for start in bytes.clone().step_by(MESSAGE_BYTES) {
@@ -50,7 +54,7 @@ pub(super) async fn send(disk: &Disk, helper: Incarnation, errand: &Errand) -> O
         if let FolderOp::Read { bytes, .. } | FolderOp::ReadBack { bytes, .. } = &mut part {
             *bytes = start..bytes.end.min(start + MESSAGE_BYTES as u64);
         }
-        match exchange(disk, helper, &Errand::Folder(part)).await? {
+        match exchange(shared, disk, helper, &Errand::Folder(part)).await? {
             Answer::Folder(Ok(FolderReply::Bytes(read))) => {
                 let is_last = read.len() < MESSAGE_BYTES;
                 parts.push(Payload::Bytes(read));
@@ -66,8 +70,8 @@ pub(super) async fn send(disk: &Disk, helper: Incarnation, errand: &Errand) -> O
 
 /// The errand is sent again only when the helper says that it lacks it. Silence is held against nobody, since these
 /// messages queue behind the pool's.
-async fn exchange(disk: &Disk, helper: Incarnation, errand: &Errand) -> Option<Answer> {
-    let (io, log) = (&disk.io, disk.log_id(Epoch { number: 0, nonce: 0 }));
+async fn exchange(shared: &Shared, disk: DiskId, helper: Incarnation, errand: &Errand) -> Option<Answer> {
+    let (io, log) = (&shared.io, LogId { disk, epoch: Epoch { number: 0, nonce: 0 } });
     'sends: for _ in 0..MOST_SENDS {
         // With a new tag, what the helper has said of the last one can't end this one.
         let (tag, mut heard_at) = (io.serial(), io.now());
@@ -78,7 +82,7 @@ async fn exchange(disk: &Disk, helper: Incarnation, errand: &Errand) -> Option<A
                 Some(Answer::NoSuchErrand) => continue 'sends,
                 Some(Answer::NotHere(_)) => return None,
                 Some(answer) => return Some(answer),
-                None if io.now() >= heard_at + SILENCE || disk.peers.borrow().is_silent(helper) => return None,
+                None if io.now() >= heard_at + SILENCE || shared.peers.borrow().is_silent(helper) => return None,
                 None => io.send(helper, Message::Ask { tag, log, question: Question::StillErrand }),
             }
         }

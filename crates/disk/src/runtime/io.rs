@@ -158,8 +158,11 @@ impl Io {
         }
     }
 
-    async fn call<T>(&self, calls: &Calls<T>, output: impl FnOnce(u64) -> Output) -> T {
-        let tag = self.serial();
+    fn call<T>(&self, calls: &Calls<T>, output: impl FnOnce(u64) -> Output) -> impl Future<Output = T> {
+        self.call_with_tag(calls, self.serial(), output)
+    }
+
+    async fn call_with_tag<T>(&self, calls: &Calls<T>, tag: u64, output: impl FnOnce(u64) -> Output) -> T {
         let output = output(tag);
         let cancel = Cell::new(match output {
             Output::Folder { op: FolderOp::Read { .. }, .. } | Output::Array { op: ArrayOp::Read { .. }, .. } => {
@@ -181,6 +184,11 @@ impl Io {
 
     pub async fn array(&self, op: ArrayOp) -> ArrayResult {
         self.call(&self.array_calls, |tag| Output::Array { tag, op }).await
+    }
+
+    /// No other call may have this tag.
+    pub async fn array_with_tag(&self, tag: u64, op: ArrayOp) -> ArrayResult {
+        self.call_with_tag(&self.array_calls, tag, |tag| Output::Array { tag, op }).await
     }
 
     pub async fn etcd(&self, op: EtcdOp) -> EtcdReply {

@@ -2,7 +2,7 @@
 
 use crate::faults::io_error;
 use crate::guests::{Client, write_of};
-use crate::rig::{Rig, incarnation};
+use crate::rig::{Rig, incarnation, volume_of};
 use blockpool_block::AttachmentChange::{Attach, Detach, HandoverFrom};
 use blockpool_block::{DiskId, Folder, Token};
 use blockpool_disk::{Command, Reply, Request, Switches};
@@ -40,6 +40,21 @@ fn each_scene(host: impl Fn(&Rig, DiskId) -> usize, play: impl Fn(Scene)) {
 
 fn with_lost_owner(play: impl Fn(Scene)) {
     each_scene(|_, _| 0, play);
+}
+
+#[test]
+fn the_pool_reads_images_through_other_hosts() {
+    with_lost_owner(|Scene { mut rig, disk, .. }| {
+        for (round, within_millis) in [(0, 4000), (1, 100)] {
+            for block in round * 64..(round + 1) * 64 {
+                let image = volume_of(DiskId(u64::MAX - 1));
+                rig.give(0, rig.now, move |disks| disks.read_for_pool(1 << 61 | block, image, block..block + 1));
+            }
+            rig.run_millis(within_millis);
+            assert_eq!(rig.pool_reads.drain(..).filter(Result::is_ok).count(), 64);
+        }
+        assert!(rig.hosts.iter().flatten().flat_map(|host| host.disks()).all(|status| status.id == disk));
+    });
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use crate::faults::{Call, Faults};
 use crate::guests::Guests;
 use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, Block, Cell, CellMembers, DiskId, Fingerprint, HostId, Incarnation, Member,
-    Random, Role, SessionId, Store, Time, Volume, VolumeId,
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, Block, Cell, CellMembers, DiskId, Fingerprint, HostId, Incarnation,
+    Member, Random, Role, SessionId, Store, Time, Volume, VolumeId,
 };
 use blockpool_disk::message::Question;
 use blockpool_disk::{
@@ -48,6 +48,8 @@ pub struct Rig {
     pub in_pool: BTreeMap<Fingerprint, Block>,
     /// How many blocks pools have been asked for.
     pub fetched_blocks: usize,
+    /// The answers to the pools' reads of the array.
+    pub pool_reads: Vec<ArrayResult>,
     /// What each host has noted on its own disk, in order.
     pub kept_records: Vec<(usize, DiskId, Position)>,
     stores: Vec<Store>,
@@ -107,6 +109,7 @@ impl Rig {
             keeps_blocks: false,
             in_pool: BTreeMap::new(),
             fetched_blocks: 0,
+            pool_reads: Vec::new(),
             kept_records: Vec::new(),
             stores,
             array: MemoryArray::new(),
@@ -278,6 +281,7 @@ impl Rig {
                 blocks.iter().for_each(|block| _ = self.stores[host].insert(block, Role::Cached));
             }
             Output::Keep(_) | Output::Overwritten(_) | Output::CancelRead { .. } | Output::CancelImageRead { .. } => {}
+            Output::ReadForPool { result, .. } => self.pool_reads.push(result),
             Output::ReadImage { .. } | Output::SurveyImage { .. } | Output::ImageHit { .. } => {
                 unreachable!("these disks are no clones")
             }
