@@ -4,8 +4,9 @@
 //! arrival (A4). The disk is always the result of some of them in that order, among which are all that are known to
 //! have landed. The history is told only what guests and commands see, and which heads land.
 //!
-//! There is one exception. A write may *wait* for a block's old content, if it covers a part of one, or shares a block with
+//! There are two exceptions. A write may *wait* for a block's old content, if it covers a part of one, or shares a block with
 //! an unanswered write that may wait. Its connection's writes to other blocks pass it, until it is known to have landed.
+//! And the writes that are unanswered at a takeover may be repeated, which keeps their order only within each block (S6).
 
 use super::content::{CELLS, Value};
 use super::verdict::{Checked, Verdict};
@@ -151,6 +152,12 @@ impl History {
             self.landed[cell] = self.landed[cell].max(rank);
         }
         Ok(())
+    }
+
+    /// At a takeover. The writes that have been sent by now may pass those of which nothing has been seen yet.
+    pub fn doubt_unanswered_writes(&mut self) {
+        let unseen = self.cells.iter_mut().flatten().filter(|version| version.fate == Fate::Unknown);
+        unseen.for_each(|version| version.passed_through = version.passed_through.max(self.last_serial));
     }
 
     /// It was answered with EPERM.
@@ -343,6 +350,26 @@ mod tests {
                 Verdict::DurableLost,
             );
             assert_eq!(state.is_ok(), may_pass, "{earlier:?}, {answered}");
+        }
+    }
+
+    #[test]
+    fn a_takeover_lets_only_unanswered_writes_be_passed_and_only_by_those_that_were_sent_before_it() {
+        // The order in which the second write is [s]ent, the [t]akeover lands, and the first write is [a]nswered.
+        for (steps, may_pass) in [("sta", true), ("tsa", false), ("sat", false), ("ast", false), ("sa", false)] {
+            let mut history = History::new(&[0; CELLS]);
+            history.make_current(TOKEN, 2);
+            let source = |serial| Source::Guest { token: TOKEN, connection: 1, serial };
+            history.invoke(Time::default(), source(1), 0, [Some(1); 2]);
+            for step in steps.chars() {
+                match step {
+                    's' => history.invoke(Time::default(), source(2), 2, [Some(2); 2]),
+                    't' => history.doubt_unanswered_writes(),
+                    _ => history.acknowledge(source(1), 0..2).unwrap(),
+                }
+            }
+            let state = history.check_state(&history.durable_floor(), &[0, 0, 2, 2].map(Some), Verdict::DurableLost);
+            assert_eq!(state.is_ok(), may_pass, "{steps}");
         }
     }
 

@@ -54,6 +54,9 @@ impl World {
         self.check_attachments(index, &from, &to)?;
         self.check_switches(index, &from, &to)?;
         let subject = &mut self.subjects[index];
+        if to.owner().is_some() {
+            subject.history.doubt_unanswered_writes();
+        }
 
         if to.attachments.is_empty() && to.attachments_since == to.epoch.number {
             for values in subject.replacements.values() {

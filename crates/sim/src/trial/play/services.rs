@@ -41,6 +41,9 @@ impl World {
         {
             self.count("change sent through a helper");
             self.ambush_helper(to);
+            if let FolderOp::SwapHead { to: head, .. } = op {
+                self.authors.push((head.clone(), from));
+            }
         }
         let encode = || {
             let mut wire = Vec::new();
@@ -146,7 +149,8 @@ impl World {
                 if !is_heard || !self.is_running(host) {
                     self.count("rename landed unheard");
                 }
-                if self.is_calm() && !self.is_running(host) {
+                let author = self.authors.iter().find(|(head, _)| *head == to).map_or(host, |(_, author)| *author);
+                if self.is_calm() && !(self.is_running(host) && self.is_running(author)) {
                     self.late_heads.push(to.clone());
                 }
                 self.head_changed(disk, from, to)?;

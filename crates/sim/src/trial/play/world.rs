@@ -42,6 +42,8 @@ pub(crate) struct World {
     pub crashed: BTreeSet<Incarnation>,
     /// The heads that a dead host's rename has made after the faults had ended.
     pub late_heads: Vec<HeadName>,
+    /// The heads whose renames were sent through a helper, which may outlive the host that has asked for them.
+    pub authors: Vec<(HeadName, Incarnation)>,
     /// Those that etcd still lists, and when each last renewed its lease.
     pub lingering: Vec<(Member, Time)>,
     pub array: Array,
@@ -86,6 +88,7 @@ impl World {
             broken_invariant: None,
             crashed: BTreeSet::new(),
             late_heads: Vec::new(),
+            authors: Vec::new(),
             lingering: Vec::new(),
             array: Array::default(),
             mount: Mount::default(),
