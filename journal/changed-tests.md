@@ -3,6 +3,18 @@
 Someone who had made none of the changes read every removed or changed assertion, limit, seed, timing and workload from f928403 to 1d6aa58. Nothing was run for this.
 Paths are under `crates/`. `e2e` is `lab/tests/end_to_end`, and `corners` is `log/tests/corners`.
 
+## Changed on the day of 15ace60d
+
+Each was read by a tester who had not written it.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's `make_current` (b14cb835) | A token's era never falls | As strict. It differs only if a lower head lands after the array has gone back. A write would be misjudged only if another token were then served below the old era. etcd's witness forbids that, and that scene never loses etcd |
+| The README's test (376cae19) | Ended processes that await their reaping don't count as running | As strict. It now reads every thread, and demands that the listing shows a known process, so its `\|\| true` hides no failure |
+| Proxmox's `node.rs` (b6335f02) | It waits for QEMU's greeting, and not only for its socket | As strict: no assertion or limit has changed. That read has no time limit of its own, so a silent QEMU would fail the test later |
+| `guide::coverage` (1234f5fa) | Six more pages count as the developers', and the two references of commands need no test of procedures | As strict. Five were split from exempt pages, and the sixth lists promises and has no block. The references are generated, and their commands are still parsed. Links are now checked on every page, which is stricter |
+| `guide::coverage` (c3976d4e) | The test is unchanged. docs/benchmarks.md gives a command's options in prose, where its block had no test | As strict. Nothing runs those options, before or after |
+
 ## Changed after 26d3484
 
 Each was read by a tester who had not written it.
