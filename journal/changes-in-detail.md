@@ -30,6 +30,7 @@ Each was true of its own release.
 - A backup of a disk that has no VM goes on while etcd is down, and no longer costs etcd a request for each read. If its host dies, that disk's next start takes 3 s longer.
 - A guest keeps its connection when its host is cut off in the middle of its writes. A daemon that is restarted serves its guests until it can end at once.
 - `status` warns of an array that is running out of inodes. After a takeover, the age of the oldest unlogged write is no longer too high.
+- `status` shows a folder that has been emptied under an idle guest. `disk handover DISK TOKEN` fails if it is given the destination's token, where it used to do nothing and succeed.
 - If the migration of a restored VM fails before its destination runs, the hook now detaches that destination. Its tokens used to stay until the next migration.
 - **A disk can be served over [vhost-user](../docs/vms.md#vhost-user),** which makes cache hits quicker. `disk attach`, `disk run`, `disk uri`, `libvirt xml` and `libvirt plug` take `--vhost-user`. NBD stays the default.
 - Commands on many disks ask etcd a tenth as often, and a drain works on 256 at a time. Pushes and resets are several times as fast.

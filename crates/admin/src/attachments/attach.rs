@@ -9,7 +9,7 @@ use crate::disks::list::DiskState;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_block::{Attachment, AttachmentChange, DiskRecord, Refusal, Token};
 use blockpool_cluster::etcd::EtcdError;
-use blockpool_disk::{Command, CommandError, MarkChange};
+use blockpool_disk::{Command, CommandError, Head, MarkChange, Outcome};
 use blockpool_nbd::{Address, Uri};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -180,12 +180,12 @@ impl Operator {
 
     /// Does nothing if the token is gone (A6).
     pub async fn detach(&self, disk: &str, token: Token) -> Result<()> {
-        self.revoke(disk, AttachmentChange::Detach(token)).await
+        self.revoke(disk, AttachmentChange::Detach(token)).await.map(drop)
     }
 
     /// A detach after which no saved memory can be resumed with this token.
     pub async fn retire_token(&self, disk: &str, token: Token) -> Result<()> {
-        self.revoke(disk, AttachmentChange::Retire(token)).await
+        self.revoke(disk, AttachmentChange::Retire(token)).await.map(drop)
     }
 
     /// Does nothing if the token is gone (A6).
@@ -194,20 +194,33 @@ impl Operator {
             Handover::From(token) => AttachmentChange::HandoverFrom(token),
             Handover::To(token) => AttachmentChange::HandoverTo(token),
         };
-        self.revoke(disk, change).await
+        self.revoke(disk, change).await.map(drop)
     }
 
-    /// A host is asked even if etcd shows the change, since the array's head may be ahead of etcd's.
-    async fn revoke(&self, disk: &str, change: AttachmentChange) -> Result<()> {
+    /// For a caller who takes this token for the source's. No token ever becomes incoming, so no late or repeated
+    /// handover is refused.
+    pub async fn handover_from_source(&self, disk: &str, token: Token) -> Result<()> {
+        let head = self.revoke(disk, AttachmentChange::HandoverFrom(token)).await?;
+        ensure!(
+            head.and_then(|head| head.attachments.incoming).is_none_or(|incoming| incoming.token != token),
+            "{token} is the destination's token, so disk {disk} was not handed over; give the source's, or use `--to {token}`"
+        );
+        Ok(())
+    }
+
+    /// A host is asked even if etcd shows the change, since the array's head may be ahead of etcd's. Gives the
+    /// head that has it, unless the disk is gone.
+    async fn revoke(&self, disk: &str, change: AttachmentChange) -> Result<Option<Head>> {
         let record = match self.disk(disk).await {
             Ok(record) => record,
             // The token has gone with its disk.
-            Err(error) if !error.is::<EtcdError>() && self.former_disk(disk).await?.is_some() => return Ok(()),
+            Err(error) if !error.is::<EtcdError>() && self.former_disk(disk).await?.is_some() => return Ok(None),
             Err(error) => return Err(error),
         };
         // `seen` matters only to a change that adds a token.
         match self.command(&record, Command::ChangeAttachments { change, marks: Default::default(), seen: 0 }).await? {
-            Ok(_) | Err(CommandError::Deleted) => Ok(()),
+            Ok(Outcome::Done(head)) => Ok(Some(head)),
+            Ok(_) | Err(CommandError::Deleted) => Ok(None),
             Err(error) => bail!("a host has refused to change the attachments of disk {disk}: {error}"),
         }
     }

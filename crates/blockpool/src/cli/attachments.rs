@@ -43,12 +43,13 @@ pub async fn run(
             };
             ensure!(print::text(&uri), "the URI can't be printed");
         }
-        AttachmentCommand::Handover { disk, token, to } => {
-            if let Some(incoming) = to {
-                operator.ensure_source_has_not_run(&disk, incoming).await?;
-            }
-            let handover = token.map(Handover::From).or(to.map(Handover::To)).expect("the grammar requires one");
-            operator.handover(&disk, handover).await?
+        AttachmentCommand::Handover { disk, token: Some(source), .. } => {
+            operator.handover_from_source(&disk, source).await?
+        }
+        AttachmentCommand::Handover { disk, to, .. } => {
+            let incoming = to.expect("the grammar requires one");
+            operator.ensure_source_has_not_run(&disk, incoming).await?;
+            operator.handover(&disk, Handover::To(incoming)).await?
         }
         AttachmentCommand::Run { target, command } => {
             let options = AttachOptions { multi_conn: !target.vhost_user, ..options_for(&target, config)? };

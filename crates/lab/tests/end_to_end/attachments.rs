@@ -257,8 +257,9 @@ fn a_failed_migration_leaves_the_source_its_disk() {
         let incoming = cluster.attach_incoming(1, "vm");
         let mut destination = cluster.connect(1, &incoming.export);
         destination.start_write(BLOCK, &[0xee; BLOCK]);
-        // Neither names the token that it takes for a handover.
-        cluster.handover("vm", incoming.token).unwrap();
+        // Neither names the token that it takes for a handover. The second can't be told from a late one.
+        let refusal = format!("{:#}", cluster.handover("vm", incoming.token).unwrap_err());
+        assert!(refusal.contains(&format!("--to {}", incoming.token)), "{refusal}");
         cluster.ok(&format!("disk handover vm --to {}", cluster.current_token("vm")));
         source.write(0, &[1; BLOCK]);
 
