@@ -5,7 +5,7 @@ Paths are under `crates/`. `e2e` is `lab/tests/end_to_end`, and `corners` is `lo
 
 ## Changed on the day of 15ace60d
 
-Each was read by a tester who had not written it.
+Each was read by a model that had not written it.
 
 | Test | Change | Verdict |
 |---|---|---|

@@ -49,7 +49,7 @@ Another model read these at 0bd27b4f, and ran nothing. A third then ran what the
 | T6 | `the_export_fills_up` frees more than 8 MiB | With 8 MiB freed the drain still waits. That has a test in virtual time, and is open: [drain-waits-for-cleaners-reserve](bugs/drain-waits-for-cleaners-reserve.md). The NFS scene frees 512 MiB |
 | T9 | Copies of linked clones | **Still eased.** cut-clone-is-taken and clone-on-used-lun copy a whole volume. A tester found that a partial copy from 0.2.0 can't be told from a sound disk |
 | T12 | The check's P1 after a move | Narrowed to a repeated write that a migration's destination sent before its handover had returned. A restart elsewhere or a forced attach excuses nothing now, and two doctored records show that. **The check still can't see whether a rescue had those bytes,** so it would not notice if the fix of W8 were undone. destination-is-answered-without-peer guards that |
-| T13 | holed-mirror-beats-owner | **Still eased.** The peer is paused, and not cut off between the writes |
+| T13 | holed-mirror-beats-owner | **Still eased.** The peer is paused, and not cut off between the writes. That cut can't come back: a new peer must now take the whole log before any write is acknowledged, so the scene would never be set |
 | T14 | bad-sector-costs-other-blocks | bad-sector-costs-plain-disks-blocks has a plain disk again, with the same assertion. Its volume's writes fail until the power cut. Without that the bad block could be read in 2 runs of 4 |
 | T15 | workers-strand-a-request | Still deleted. many-clones-outgrow-memory reads 528 clones at once, and crowd-of-guests-is-hung-up-on is fixed |
 | T18 | A deleted name may come back | deleted-disk-comes-back still passes an unreadable name that can be deleted again, and `a_clone_that_was_paused_…` expects its warning. `interrupted_commands` was not read |

@@ -25,7 +25,7 @@ A change to the core reshuffles the seeds, so each number holds only at its comm
 **340007646** says that a folder was not the disk after some prefix of its writes. Writes were unanswered when another host took over, and the owner then repeated them.
 It keeps only each block's last version, in the order of their addresses, and its pieces may fall into different batches. So the folder can have a later one of those writes and lack a part of an earlier one.
 
-A second reader has judged that against P33, which lets writes that were unanswered at the disk's moment be there or not. It holds:
+Another model has judged that against P33, which lets writes that were unanswered at the disk's moment be there or not. It holds:
 
 - No guest has an answer to any of them until the last piece has committed, and no later write is numbered before that.
 - A read sees a piece only once it has committed, and the folder gets the pieces in the same order. So each state of the folder is one that reads could see.

@@ -45,7 +45,32 @@ A test tries every order of four ends, with a crash before each step. Linux's dr
 A repeated write is one that the guest has no answer to, as after an NBD reconnect, and the same rules keep its first copy from landing later (A3, A4, S5).
 A front end that comes back is served only once its last device has been dropped, since two threads must not have one ring.
 
-A ring's page is marked in a migration's log before and after each store, and a device marks both rings when it starts. A change would still be missed if QEMU copied the page between the first mark and the store, the daemon died before the second mark, and the migration ended before the next daemon had started.
+## A daemon that ends during a migration
+
+We had listed a gap of a few instructions: QEMU copies a ring's page between a mark and its store, and the daemon dies before a second mark. QEMU's source (7.2.0 and 11.2.50) shows that this was wrong twice.
+
+**That gap is harmless.** QEMU marks the used ring itself whenever it stops a ring, since it unmaps it as written. The only other store is to the available ring, and comes before the used index. If that is missed, the request is still open. So the mark before each store is gone.
+
+**The real gap lasts for a whole pass over the guest's memory.** QEMU reads the log only between passes. When the socket closes, `vhost_user_async_close` clears `started`. So `vhost_sync_dirty_bitmap` skips its last reading, the log is freed, and the migration goes on.
+Every page that was read into since the last pass, and had been sent before, then stays old at the destination. Any end of the connection was enough: a crash, an orderly restart, or a growth.
+Under QEMU 7.2.22, the first try with a killed daemon left the destination with a counter of 0x147 where the source had 0x460.
+
+| Option | What is wrong with it |
+|---|---|
+| End requests in order, or repair the ring at the destination | The stale pages are the guest's buffers, and not the rings |
+| Answer a request only once QEMU has read its marks | Each request would wait for a pass, which takes seconds or minutes, in every migration |
+| Have the destination refuse a ring that bears a flag | QEMU 7.2 waits for no reply after it has named the rings, so the guest runs with that memory anyway |
+| Have the next daemon mark all memory | It may come too late. It is done too, at the price of one more pass |
+| Relay every connection through a second process | That process's death would be the same single fault |
+| **A standby process for each log, which has the socket too** | One process for each migrating disk. After a crash, the guest waits until the end of the pass |
+
+A silent standby would not do: at the migration's end QEMU stops the rings and waits for their indexes, and a hang-up then loses the log too. So the device keeps notes in a memfd: each used index, and the message that has no answer yet.
+They cost one `pwrite` for each request, and only during a migration. An index is noted before it is stored, since the destination accepts one that is ahead and refuses one that lags.
+
+**What is left.** If both processes are killed and no daemon is back in time, nothing of ours is left that could reach QEMU. That is a known issue, and its cure is QEMU's: read the log before freeing it.
+If the daemon dies between receiving a message and noting it, or between clearing that note and replying, QEMU waits for a reply while the standby waits for QEMU. Each gap is between two system calls. That would be a hang and no wrong answer, and it has not been seen.
+
+**Tests.** `vhost/src/tests/migration.rs` puts a pass and the device's end at each step of three reads. Three scripts compare all memory of a real source and destination. They have run only under QEMU 7.2.
 
 ## A reconnect that QEMU misses
 

@@ -257,8 +257,8 @@ impl Handshakes {
         let (info, opened) = self.open(&export).await.map_err(io::Error::other)?;
         let (socket, size_bytes) = (Arc::new(socket.into_std()?), info.size_bytes);
         self.vhost_sockets.note_client(&export, &socket, opened.access.token(), size_bytes);
-        let device =
-            Device::new(socket, Disk { size_bytes, read_only: info.read_only, serial: opened.name.to_string() })?;
+        let disk = Disk { size_bytes, read_only: info.read_only, serial: opened.name.to_string() };
+        let device = Device::new(socket, disk, Box::new(vhost_sockets::start_standby))?;
         let client = Negotiated { export: opened, info, style: ReplyStyle::Simple, contexts: Vec::new() };
         self.pass_to_driver(Accepted::Vhost(Box::new(device)), client);
         Ok(())

@@ -110,8 +110,15 @@ pub async fn run_keeper(config_file: &std::path::Path) -> anyhow::Result<()> {
 
 /// Runs the process that makes a daemon's writes to an array of files, until that daemon has gone and they have returned.
 pub fn run_writer() -> anyhow::Result<()> {
-    process::prepare_writer();
+    process::prepare_helper(c"blockpool-write");
     blockpool_array::serve_writes().context("writer")
+}
+
+/// Runs the process that keeps a migration's log alive if the daemon's vhost-user device goes away.
+pub fn run_standby() -> anyhow::Result<()> {
+    process::prepare_helper(c"blockpool-stand");
+    let lifeline = std::os::fd::AsFd::as_fd(&std::io::stdin()).try_clone_to_owned()?;
+    blockpool_vhost::stand_by(lifeline.into()).context("standby")
 }
 
 /// `BLOCKPOOL_LOG` takes a level, or a list such as `info,blockpool_disk=debug`.

@@ -53,13 +53,13 @@ pub fn end_soon_after_fatal_panics() {
     }));
 }
 
-/// Signals that ask the daemon to end often reach its whole group, and the writer must outlast it.
-pub fn prepare_writer() {
+/// Signals that ask the daemon to end often reach its whole group, and its writer and standbys must outlast it.
+pub fn prepare_helper(name: &std::ffi::CStr) {
     for signal in [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM] {
         // SAFETY: no handler is installed.
         unsafe { libc::signal(signal, libc::SIG_IGN) };
     }
-    _ = rustix::thread::set_name(c"blockpool-write");
+    _ = rustix::thread::set_name(name);
     prepare();
 }
 

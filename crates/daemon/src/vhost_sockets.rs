@@ -11,7 +11,9 @@ use blockpool_cluster::socket::has_hung_up;
 use blockpool_cluster::vhost_paths::{export_at, folder_beside, socket_of};
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 use std::{fs, io};
@@ -164,6 +166,15 @@ impl Client {
     fn is_connected(&self) -> bool {
         self.socket.strong_count() > 0
     }
+}
+
+/// For as long as a VM's migration lasts.
+pub fn start_standby(lifeline: UnixStream) -> io::Result<()> {
+    // Not by its path, where an upgrade may have put another version.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("blockpool").arg("standby").stdin(std::os::fd::OwnedFd::from(lifeline)).stdout(Stdio::null());
+    let mut child = command.spawn().inspect_err(|error| tracing::warn!(%error, "can't start a migration's standby"))?;
+    std::thread::Builder::new().name("standby-watch".into()).spawn(move || child.wait()).map(drop)
 }
 
 /// The rename keeps the record through a crash at any moment. The daemon's lock on the NBD socket covers the folder.

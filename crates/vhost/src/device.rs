@@ -3,10 +3,11 @@
 use crate::disk::{Disk, MAX_RINGS};
 use crate::invalid;
 use crate::mapping::guarded;
-use crate::memory::{MAX_REGIONS, Memory};
+use crate::memory::{Log, MAX_REGIONS, Memory};
 use crate::messages::{Inbox, Message, post};
 use crate::request::{Buffers, Request, Status, Tag};
 use crate::ring::{Flaw, Layout, Ring};
+use crate::standby::{Notes, StartStandby};
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use slab::Slab;
@@ -16,8 +17,9 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use vhost::vhost_user::message::{
-    BackendReq, FrontendReq, VhostUserConfig, VhostUserHeaderFlag, VhostUserMemoryRegion, VhostUserProtocolFeatures,
-    VhostUserSingleMemoryRegion, VhostUserVirtioFeatures, VhostUserVringAddr, VhostUserVringState,
+    BackendReq, FrontendReq, VhostUserConfig, VhostUserHeaderFlag, VhostUserLog, VhostUserMemoryRegion,
+    VhostUserProtocolFeatures, VhostUserSingleMemoryRegion, VhostUserVirtioFeatures, VhostUserVringAddr,
+    VhostUserVringState,
 };
 use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
@@ -76,6 +78,9 @@ pub struct Device {
     /// libblkio says so first, and QEMU only once the features are agreed.
     has_owner: bool,
     has_complained: bool,
+    /// None of its rings has run yet.
+    is_new: bool,
+    start_standby: StartStandby,
     /// For messages to the front end.
     back_channel: Option<OwnedFd>,
     inbox: Inbox,
@@ -87,7 +92,7 @@ pub struct Device {
 
 impl Device {
     /// The front end may take the rings back once the socket is closed. So keep no other reference to that.
-    pub fn new(socket: Arc<UnixStream>, disk: Disk) -> io::Result<Device> {
+    pub fn new(socket: Arc<UnixStream>, disk: Disk, start_standby: StartStandby) -> io::Result<Device> {
         let poller = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         epoll::add(&poller, &socket, EventData::new_u64(SOCKET_TOKEN), EventFlags::IN)?;
         Ok(Device {
@@ -102,6 +107,8 @@ impl Device {
             has_told_size: false,
             has_owner: false,
             has_complained: false,
+            is_new: true,
+            start_standby,
             back_channel: None,
             inbox: Inbox::default(),
             poller,
@@ -127,9 +134,11 @@ impl Device {
             |event: &epoll::Event| { event.data }.u64() == SOCKET_TOKEN && { event.flags } != EventFlags::OUT;
         for _ in 0..if events.iter().any(is_message) { STEPS_PER_TURN } else { 0 } {
             let Some(mut message) = self.inbox.receive(&self.socket)? else { break };
+            self.memory.tell_standby(|it| it.set_question(Some(&message)))?;
             match self.answer(&mut message)? {
                 Some(body) => self.reply(message.kind, &body)?,
                 None if message.wants_acknowledgement => self.reply(message.kind, &[0; 8])?,
+                None if self.stopping.is_none() => self.memory.tell_standby(|it| it.set_question(None))?,
                 None => self.finish_stopping()?,
             }
         }
@@ -234,8 +243,9 @@ impl Device {
             return Ok(None);
         }
         if queue.ring.is_none() {
+            self.is_new = false;
             let has_event_index = self.features & 1 << VIRTIO_RING_F_EVENT_IDX != 0;
-            match guarded(&self.memory, || Ring::resume(&self.memory, queue.layout, has_event_index))? {
+            match guarded(&self.memory, || Ring::resume(&self.memory, index, queue.layout, has_event_index))? {
                 Ok(ring) => queue.ring = Some(ring),
                 Err(flaw) => self.note_broken(index, flaw),
             }
@@ -269,13 +279,13 @@ impl Device {
             SET_OWNER => self.has_owner = true,
             // A ring runs from its kick's descriptor on, since QEMU before 7.2 enables none.
             SET_PROTOCOL_FEATURES | SET_VRING_ERR | SET_VRING_ENABLE | SET_CONFIG => {}
-            GET_FEATURES => {
-                let own = VhostUserVirtioFeatures::PROTOCOL_FEATURES | VhostUserVirtioFeatures::LOG_ALL;
-                return number(self.disk.features() | own.bits());
-            }
+            GET_FEATURES => return number(self.offered_features()),
             SET_FEATURES => {
                 self.features = message.value()?;
-                self.memory.is_logged = self.features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
+                let is_logged = self.features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
+                if std::mem::replace(&mut self.memory.is_logged, is_logged) && !is_logged {
+                    self.drop_log()?;
+                }
             }
             // libblkio can only add regions one by one. QEMU must send them all at each start: older ones miss a
             // reconnect while their rings are stopped, and would take the new daemon to have the last one's regions.
@@ -296,7 +306,10 @@ impl Device {
             }
             ADD_MEM_REG => self.memory.add(&*message.value::<VhostUserSingleMemoryRegion>()?, &message.take_file()?)?,
             REM_MEM_REG => self.memory.remove(&*message.value::<VhostUserSingleMemoryRegion>()?),
-            SET_LOG_BASE => return self.memory.set_log(&message.value()?, &message.take_file()?).and(number(0)),
+            SET_LOG_BASE => {
+                self.set_log(&message.value()?, &message.take_file()?)?;
+                message.wants_acknowledgement = false;
+            }
             SET_VRING_NUM => {
                 let VhostUserVringState { index, num } = message.value()?;
                 self.queue(index)?.layout.size = num;
@@ -330,7 +343,31 @@ impl Device {
     }
 
     fn reply(&self, kind: FrontendReq, body: &[u8]) -> io::Result<()> {
+        self.memory.tell_standby(|it| it.set_question(None))?;
         post(&self.socket, kind, VhostUserHeaderFlag::REPLY, body)
+    }
+
+    fn offered_features(&self) -> u64 {
+        self.disk.features() | (VhostUserVirtioFeatures::PROTOCOL_FEATURES | VhostUserVirtioFeatures::LOG_ALL).bits()
+    }
+
+    /// The front end reads its last log once it has the reply.
+    fn set_log(&mut self, log: &VhostUserLog, file: &OwnedFd) -> io::Result<()> {
+        let (features, indexes) = (self.offered_features(), self.queues.iter().map(Queue::used_index));
+        let standby = || Notes::start_standby(&self.start_standby, &self.socket, features, (log, file), indexes);
+        let log = Log::new(log, file, standby)?;
+        self.reply(FrontendReq::SET_LOG_BASE, &[0; 8])?;
+        self.drop_log()?;
+        self.memory.log = Some(log);
+        // If a migration is under way, the last device's standby may have been killed with it, and its log thrown away.
+        if self.is_new {
+            guarded(&self.memory, || self.memory.mark_all())?;
+        }
+        Ok(())
+    }
+
+    fn drop_log(&mut self) -> io::Result<()> {
+        self.memory.log.take().map_or(Ok(()), |log| log.standby.dismiss())
     }
 
     fn queue(&mut self, index: u32) -> io::Result<&mut Queue> {
@@ -377,17 +414,18 @@ impl Device {
         self.interrupt()?;
         self.unwatch_kick(index as u32)?;
         let queue = &mut self.queues[index];
-        queue.base = queue.ring.take().map_or(queue.base, |ring| ring.used_index().into());
-        queue.is_broken = false;
+        (queue.base, queue.ring, queue.is_broken) = (queue.used_index().into(), None, false);
         let state = VhostUserVringState::new(index as u32, queue.base);
-        if self.queues.iter().all(|queue| queue.kick.is_none()) {
-            self.memory.drop_log();
-        }
-        self.reply(FrontendReq::GET_VRING_BASE, state.as_slice())
+        self.reply(FrontendReq::GET_VRING_BASE, state.as_slice())?;
+        if self.queues.iter().all(|queue| queue.kick.is_none()) { self.drop_log() } else { Ok(()) }
     }
 }
 
 impl Queue {
+    fn used_index(&self) -> u16 {
+        self.ring.as_ref().map_or(self.base as u16, Ring::used_index)
+    }
+
     fn call(&self) {
         // A full counter has rung already.
         self.call.iter().for_each(|call| _ = rustix::io::write(call, &1u64.to_ne_bytes()));

@@ -13,6 +13,7 @@ mod memory;
 mod messages;
 mod request;
 mod ring;
+mod standby;
 pub mod testing;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ pub use device::Device;
 pub use disk::Disk;
 pub use mapping::has_mapped_memory;
 pub use request::{Kind, Request, Tag};
+pub use standby::{StartStandby, stand_by};
 
 fn invalid(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> std::io::Error {
     std::io::Error::new(std::io::ErrorKind::InvalidData, why)

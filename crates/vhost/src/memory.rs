@@ -2,6 +2,7 @@
 
 use crate::invalid;
 use crate::mapping::{Mapping, Mappings};
+use crate::standby::Notes;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::SeqCst};
@@ -20,16 +21,24 @@ struct Region {
     mapping: Mapping,
 }
 
-struct Log {
+pub struct Log {
     mapping: Mapping,
     length: u64,
+    pub standby: Notes,
+}
+
+impl Log {
+    pub fn new(log: &VhostUserLog, file: &OwnedFd, standby: impl FnOnce() -> io::Result<Notes>) -> io::Result<Log> {
+        let mapping = Mapping::new(file, log.mmap_offset, log.mmap_size)?;
+        Ok(Log { mapping, length: log.mmap_size, standby: standby()? })
+    }
 }
 
 #[derive(Default)]
 pub struct Memory {
     /// The newest is first, and hides the others.
     regions: Vec<Region>,
-    log: Option<Log>,
+    pub log: Option<Log>,
     /// The front end has asked for every write to be logged.
     pub is_logged: bool,
     is_truncated: AtomicBool,
@@ -74,13 +83,9 @@ impl Memory {
         })
     }
 
-    pub fn set_log(&mut self, log: &VhostUserLog, file: &OwnedFd) -> io::Result<()> {
-        self.log = Some(Log { mapping: Mapping::new(file, log.mmap_offset, log.mmap_size)?, length: log.mmap_size });
-        Ok(())
-    }
-
-    pub fn drop_log(&mut self) {
-        self.log = None;
+    /// Does nothing unless there is a log.
+    pub fn tell_standby(&self, tell: impl FnOnce(&Notes) -> io::Result<()>) -> io::Result<()> {
+        self.log.as_ref().map_or(Ok(()), |log| tell(&log.standby))
     }
 
     /// In the middle of a migration, QEMU starts the rings before it sends the log.
@@ -92,11 +97,18 @@ impl Memory {
     pub fn mark(&self, GuestAddress(start): GuestAddress, length: u64) {
         let Some(log) = self.log.as_ref().filter(|_| self.is_logged) else { return };
         let end = start.saturating_add(length).div_ceil(LOG_PAGE_BYTES).min(log.length * 8);
-        for page in start / LOG_PAGE_BYTES..end {
+        let mut page = start / LOG_PAGE_BYTES;
+        while page < end {
+            let count = (end - page).min(8 - page % 8);
             // SAFETY: the byte lies within the mapping, and the front end changes it only atomically.
             let byte = unsafe { AtomicU8::from_ptr(log.mapping.as_ptr().add((page / 8) as usize)) };
-            byte.fetch_or(1 << (page % 8), SeqCst);
+            byte.fetch_or(u8::MAX >> (8 - count) << (page % 8), SeqCst);
+            page += count;
         }
+    }
+
+    pub fn mark_all(&self) {
+        self.iter().for_each(|region| self.mark(region.start_addr(), region.len()));
     }
 }
 

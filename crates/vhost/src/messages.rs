@@ -4,10 +4,13 @@
 
 use crate::invalid;
 use rustix::io::Errno;
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendFlags, recvmsg, send};
-use std::io::{self, ErrorKind, IoSliceMut};
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags, recvmsg, send, sendmsg,
+};
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use vhost::vhost_user::message::{FrontendReq, VhostUserHeaderFlag};
 use vm_memory::ByteValued;
 
@@ -98,6 +101,13 @@ impl Inbox {
 
 pub fn encode(kind: impl Into<u32>, flags: VhostUserHeaderFlag, body: &[u8]) -> Vec<u8> {
     [[kind.into(), flags.bits() | VERSION, body.len() as u32].map(u32::to_ne_bytes).as_flattened(), body].concat()
+}
+
+pub fn send_with_files(socket: impl AsFd, bytes: &[u8], files: &[BorrowedFd]) -> io::Result<usize> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_FILES))];
+    let mut extras = SendAncillaryBuffer::new(&mut space);
+    extras.push(SendAncillaryMessage::ScmRights(files));
+    Ok(sendmsg(socket, &[IoSlice::new(bytes)], &mut extras, SendFlags::NOSIGNAL)?)
 }
 
 /// A front end reads each message before it causes another, so there is room for it.

@@ -31,6 +31,8 @@ pub struct Layout {
 }
 
 pub struct Ring {
+    /// Among its device's.
+    number: usize,
     queue: Queue,
     /// The heads of the requests that have been taken and have not ended, as the available ring has them.
     open: VecDeque<u16>,
@@ -39,7 +41,7 @@ pub struct Ring {
 
 impl Ring {
     /// Goes on where the last device has stopped, however that has ended.
-    pub fn resume(memory: &Memory, layout: Layout, has_event_index: bool) -> Result<Ring, Flaw> {
+    pub fn resume(memory: &Memory, number: usize, layout: Layout, has_event_index: bool) -> Result<Ring, Flaw> {
         let mut queue = Queue::new(MAX_SIZE)?;
         queue.try_set_size(layout.size.try_into()?)?;
         let size = usize::from(queue.size());
@@ -53,10 +55,7 @@ impl Ring {
         queue.set_event_idx(has_event_index);
         queue.set_ready(true);
         queue.set_next_used(queue.used_idx(memory, Acquire)?.0);
-        // The last device may have died between a store and its mark.
-        memory.mark(GuestAddress(queue.avail_ring()), 6 + 2 * size as u64);
-        memory.mark(GuestAddress(queue.used_ring()), 6 + 8 * size as u64);
-        let mut ring = Ring { queue, open: VecDeque::new(), has_news: false };
+        let mut ring = Ring { number, queue, open: VecDeque::new(), has_news: false };
         ring.complete_interrupted_end(memory)?;
         ring.queue.set_next_avail(ring.queue.next_used());
         Ok(ring)
@@ -82,7 +81,8 @@ impl Ring {
         Ok(Some(chain))
     }
 
-    /// The process may die between any two of these stores.
+    /// The process may die between any two of these stores, or between one and its mark. A migration may then miss the
+    /// change to the available ring, which leaves the request open. QEMU itself marks the used ring when it stops it.
     pub fn end(&mut self, memory: &Memory, head: u16, written_bytes: u32) -> Result<(), Flaw> {
         let place = self.open.iter().position(|it| *it == head).expect("only an open request ends");
         let oldest = self.open[0];
@@ -99,9 +99,12 @@ impl Ring {
     fn advance_used_index(&mut self, memory: &Memory) -> Result<(), Flaw> {
         let entry = GuestAddress(self.queue.used_ring() + ENTRIES_OFFSET + 8 * self.slot(0));
         let [head, written_bytes] = memory.read_obj::<[u32; 2]>(entry)?.map(u32::from_le);
-        let (index, head) = (GuestAddress(self.queue.used_ring() + INDEX_OFFSET), head.try_into()?);
+        let head = head.try_into()?;
+        memory.tell_standby(|it| it.set_used_index(self.number, self.used_index().wrapping_add(1)))?;
         self.has_news = true;
-        Ok(logged(memory, index, || self.queue.add_used(memory, head, written_bytes))?)
+        self.queue.add_used(memory, head, written_bytes)?;
+        memory.mark(GuestAddress(self.queue.used_ring() + INDEX_OFFSET), 1);
+        Ok(())
     }
 
     /// Whether the guest wants an interrupt for the requests that have ended since the last call.
@@ -132,13 +135,7 @@ impl Ring {
 }
 
 fn store(memory: &Memory, address: GuestAddress, value: impl AtomicAccess) -> Result<(), Flaw> {
-    Ok(logged(memory, address, || memory.store(value, address, Release))?)
-}
-
-/// The first mark is for a process that dies before the second.
-fn logged<T>(memory: &Memory, address: GuestAddress, write: impl FnOnce() -> T) -> T {
+    memory.store(value, address, Release)?;
     memory.mark(address, 1);
-    let outcome = write();
-    memory.mark(address, 1);
-    outcome
+    Ok(())
 }

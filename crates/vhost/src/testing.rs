@@ -1,17 +1,15 @@
 //! A front end and its guest, for tests and the fuzzer. It panics where a real one would report an error.
 
-use crate::messages::encode;
+use crate::messages::{encode, send_with_files};
 use crate::{Device, Disk};
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use std::fs::File;
-use std::io::{self, IoSlice, Read};
-use std::mem::MaybeUninit;
+use std::io::{self, Read};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 pub use vhost::vhost_user::message::FrontendReq;
 use vhost::vhost_user::message::VhostUserHeaderFlag;
 
@@ -36,13 +34,15 @@ pub struct Guest {
     pub memory: File,
     pub kick: OwnedFd,
     pub call: OwnedFd,
-    socket: Option<UnixStream>,
+    pub socket: Option<UnixStream>,
+    /// What each standby would have been started with.
+    pub lifelines: Arc<Mutex<Vec<UnixStream>>>,
 }
 
 impl Default for Guest {
     fn default() -> Guest {
         let [kick, call] = [(); 2].map(|()| eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).unwrap());
-        Guest { memory: shared_memory(MEMORY_BYTES), kick, call, socket: None }
+        Guest { memory: shared_memory(MEMORY_BYTES), kick, call, socket: None, lifelines: Arc::default() }
     }
 }
 
@@ -54,7 +54,12 @@ impl Guest {
         self.socket = Some(ours);
         let disk = Disk { size_bytes: DISK_BYTES, read_only, serial: "serial".into() };
         let (features, user) = (disk.features(), |address| USER_ADDRESS + address);
-        let mut device = Device::new(Arc::new(theirs), disk).unwrap();
+        let lifelines = self.lifelines.clone();
+        let start_standby = Box::new(move |lifeline| {
+            lifelines.lock().unwrap().push(lifeline);
+            Ok(())
+        });
+        let mut device = Device::new(Arc::new(theirs), disk, start_standby).unwrap();
         self.send(FrontendReq::SET_FEATURES, &[features], None);
         self.change_region(FrontendReq::ADD_MEM_REG, 0, MEMORY_BYTES);
         self.send(FrontendReq::SET_VRING_NUM, &[u64::from(RING_SIZE) << 32], None);
@@ -75,10 +80,7 @@ impl Guest {
     }
 
     pub fn send_bytes(&self, bytes: &[u8], file: Option<BorrowedFd>) -> io::Result<usize> {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let mut extras = SendAncillaryBuffer::new(&mut space);
-        extras.push(SendAncillaryMessage::ScmRights(file.as_slice()));
-        Ok(sendmsg(self.socket.as_ref().unwrap(), &[IoSlice::new(bytes)], &mut extras, SendFlags::NOSIGNAL)?)
+        send_with_files(self.socket.as_ref().unwrap(), bytes, file.as_slice())
     }
 
     /// The body of the reply that has come, if any.

@@ -40,6 +40,9 @@ pub enum Command {
     /// Make the writes of the daemon that starts this
     #[command(hide = true)]
     Writer,
+    /// Keep a migration's log alive for the daemon that starts this
+    #[command(hide = true)]
+    Standby,
     /// Show hosts, hit rates, dirty data, and whatever needs attention
     ///
     /// Exits with 0 if all is well, 1 for a warning, 2 if some disk can't be used or soon won't be, and 3 if it can't tell.

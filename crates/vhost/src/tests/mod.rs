@@ -1,3 +1,5 @@
+mod migration;
+
 use crate::testing::*;
 use crate::{Device, Kind, Request};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -136,6 +138,7 @@ fn a_ring_stops_only_once_its_requests_have_ended_and_takes_no_more() {
 fn in_a_migration_each_page_that_is_written_is_logged_and_none_before_the_log_has_come() {
     let (mut guest, log) = (Guest::default(), shared_memory(4096));
     let mut device = guest.connect(false);
+    assert_eq!(device.take().unwrap(), None);
     guest.send(FrontendReq::SET_FEATURES, &[LOG_ALL], None);
     device.attend().unwrap();
     guest.submit(0, VIRTIO_BLK_T_IN, 0, 8192);
@@ -147,22 +150,6 @@ fn in_a_migration_each_page_that_is_written_is_logged_and_none_before_the_log_ha
     let mut bits = [0; 4];
     log.read_exact_at(&mut bits, 0).unwrap();
     assert_eq!(u32::from_le_bytes(bits), 1 << (USED / 4096) | 0b11 << (Guest::data_of(0) / 4096));
-}
-
-#[test]
-fn a_device_logs_both_rings_at_its_start_since_the_last_one_may_have_died_before_it_could() {
-    let (mut guest, log) = (Guest::default(), shared_memory(4096));
-    let mut device = guest.connect(false);
-    // Each of the two lies across the end of a page.
-    let [descriptors, used, available] = [DESCRIPTORS, 0x2ff0, 0x5ff0].map(|address| USER_ADDRESS + address);
-    guest.send(FrontendReq::SET_VRING_ADDR, &[0, descriptors, used, available, 0], None);
-    guest.send(FrontendReq::SET_FEATURES, &[LOG_ALL], None);
-    guest.send(FrontendReq::SET_LOG_BASE, &[4096, 0], Some(log.as_fd()));
-    device.attend().unwrap();
-    assert_eq!(device.take().unwrap(), None);
-    let mut bits = [0];
-    log.read_exact_at(&mut bits, 0).unwrap();
-    assert_eq!(bits, [0b11 << 2 | 0b11 << 5]);
 }
 
 #[test]

@@ -1,0 +1,128 @@
+//! Devices that end amid a migration, under a front end that treats its log as QEMU does.
+
+use super::{LOG_ALL, submit_reads, take_all};
+use crate::Device;
+use crate::standby::Standby;
+use crate::testing::*;
+use std::fs::File;
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
+
+const PAGE_BYTES: usize = 4096;
+const LOG_BYTES: usize = MEMORY_BYTES as usize / PAGE_BYTES / 8;
+
+struct Migration {
+    guest: Guest,
+    log: File,
+    destination: Vec<u8>,
+}
+
+impl Migration {
+    /// Of a guest that has three open reads. Its first pass has copied every page.
+    fn begin() -> (Migration, Device, Vec<crate::Request>) {
+        let mut guest = Guest::default();
+        let mut device = guest.connect(false);
+        submit_reads(&guest, 3);
+        let (open, destination) = (take_all(&mut device), guest.get(0, MEMORY_BYTES as usize));
+        let migration = Migration { guest, log: shared_memory(LOG_BYTES as u64), destination };
+        migration.send_log(&mut device);
+        (migration, device, open)
+    }
+
+    fn send_log(&self, device: &mut Device) {
+        self.guest.send(FrontendReq::SET_FEATURES, &[LOG_ALL], None);
+        self.guest.send(FrontendReq::SET_LOG_BASE, &[LOG_BYTES as u64, 0], Some(self.log.as_fd()));
+        device.attend().unwrap();
+        assert!(self.guest.reply().is_some());
+    }
+
+    fn take_over(&self) -> Option<Standby> {
+        Standby::take_over(self.guest.lifelines.lock().unwrap().pop().unwrap()).unwrap()
+    }
+
+    fn is_connected(&self) -> bool {
+        rustix::net::recv(self.guest.socket.as_ref().unwrap(), &mut [0], rustix::net::RecvFlags::PEEK) != Ok((0, 0))
+    }
+
+    /// Copies the marked pages. The marks of a back end that has hung up are lost.
+    fn pass(&mut self) {
+        let mut bits = [0; LOG_BYTES];
+        self.log.read_exact_at(&mut bits, 0).and_then(|()| self.log.write_all_at(&[0; LOG_BYTES], 0)).unwrap();
+        let is_connected = self.is_connected();
+        for (page, copy) in self.destination.chunks_mut(PAGE_BYTES).enumerate() {
+            if is_connected && bits[page / 8] & 1 << (page % 8) != 0 {
+                copy.copy_from_slice(&self.guest.get((page * PAGE_BYTES) as u64, PAGE_BYTES));
+            }
+        }
+    }
+
+    fn is_whole(&self) -> bool {
+        self.destination == self.guest.get(0, MEMORY_BYTES as usize)
+    }
+}
+
+fn attend(standby: Option<Standby>) -> Option<Standby> {
+    standby.and_then(|it| it.attend().unwrap())
+}
+
+/// The migration goes on for another pass, or stops the ring: before the device's end, or after it.
+#[test]
+fn the_destination_gets_every_page_wherever_a_pass_and_the_devices_end_fall() {
+    let cases = (1..=6).flat_map(|steps| (0..=steps).flat_map(move |pass| (0..3).map(move |end| (steps, pass, end))));
+    for case @ (steps, pass_before, ending) in cases {
+        let (mut migration, mut device, open) = Migration::begin();
+        let stop_ring = |migration: &Migration| migration.guest.send(FrontendReq::GET_VRING_BASE, &[0], None);
+        if ending == 1 {
+            stop_ring(&migration);
+            device.attend().unwrap();
+        }
+        for step in 0..steps {
+            (step == pass_before).then(|| migration.pass());
+            let tag = open[[2, 0, 1][step / 2]].tag;
+            if step % 2 == 0 { device.copy_to_guest(tag, &[7; 512]) } else { device.end(tag, true) }.unwrap();
+        }
+        // QEMU reads its log at once when a ring has stopped.
+        let early_reply = migration.guest.reply().inspect(|_| migration.pass());
+        drop(device);
+        let mut standby = attend(migration.take_over());
+        if ending == 2 {
+            stop_ring(&migration);
+            standby = attend(standby);
+        }
+        if ending > 0 {
+            let reply = early_reply.or_else(|| migration.guest.reply());
+            assert_eq!(reply, Some(((steps as u64 / 2) << 32).to_ne_bytes().into()), "{case:?}");
+        }
+        migration.pass();
+        assert!(migration.is_whole(), "{case:?}");
+        assert!(attend(standby).is_none() && !migration.is_connected(), "{case:?}");
+    }
+}
+
+#[test]
+fn a_standby_lets_go_when_the_migration_is_given_up() {
+    for has_device in [true, false] {
+        let (migration, mut device, open) = Migration::begin();
+        device.end(open[0].tag, true).unwrap();
+        migration.guest.send(FrontendReq::SET_FEATURES, &[0], None);
+        has_device.then(|| device.attend().unwrap());
+        drop(device);
+        let standby = migration.take_over();
+        assert_eq!(standby.is_none(), has_device);
+        assert!(attend(attend(standby)).is_none() && !migration.is_connected());
+    }
+}
+
+#[test]
+fn the_next_device_has_all_pages_sent_again_since_a_standby_may_have_been_killed() {
+    let (mut migration, mut device, open) = Migration::begin();
+    device.copy_to_guest(open[1].tag, &[7; 512]).and_then(|()| device.end(open[1].tag, true)).unwrap();
+    migration.guest.lifelines.lock().unwrap().clear();
+    drop(device);
+    migration.pass();
+    assert!(!migration.is_whole());
+    let mut device = migration.guest.connect(false);
+    migration.send_log(&mut device);
+    migration.pass();
+    assert!(migration.is_whole());
+}
