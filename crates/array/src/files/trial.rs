@@ -116,7 +116,11 @@ impl Trials {
     pub fn hold(&self, directory: &Directory) -> io::Result<Sighting> {
         let Some(others) = self.others.get() else { return Ok(Sighting::NobodyKnows) };
         let trial = VisitId(rand::random());
-        let sighting = directory.write_new(&visit_file(trial), &[]).map(|()| others.look_for(trial));
+        let sighting = directory.write_new(&visit_file(trial), &[]).map(|()| match others.look_for(trial) {
+            // An array that has lost the file meanwhile would be refused for as long as etcd or a host is away.
+            Sighting::Denied if !has_visit(directory, trial).unwrap_or(false) => Sighting::Silence,
+            sighting => sighting,
+        });
         _ = directory.remove(&visit_file(trial));
         let sighting = sighting.map(|sighting| match sighting {
             Sighting::Confirmed | Sighting::Denied => sighting,

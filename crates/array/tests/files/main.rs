@@ -4,6 +4,7 @@ mod drafts;
 mod identity;
 mod manifests;
 mod sessions;
+mod trials;
 
 use blockpool_array::{Array, ArrayConfig, Error, FenceConfig, Host, Operation, Outcome};
 use blockpool_block::{ClusterId, Volume, VolumeId};
