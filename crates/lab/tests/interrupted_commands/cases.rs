@@ -1,8 +1,8 @@
 //! The commands, each with the scene that it starts from and the one that it must end in.
 
 use crate::site::{HOSTS, Site, wait_until};
-use crate::state::{Kind, Listing, SIZE_BYTES, content};
-use anyhow::{Context, Result, bail, ensure};
+use crate::state::{Kind, Listing, SIZE_BYTES, content, head_in};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_array::identity_link;
 use blockpool_block::VolumeId;
 use blockpool_cluster::tls::{Authority, CertRole};
@@ -11,6 +11,8 @@ use blockpool_lab::cluster::Node;
 use blockpool_nbd::Client;
 use serde_json::{Value, json};
 use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
 use std::process::Command;
 
 /// The image that every lab has.
@@ -426,13 +428,22 @@ fn disk_with_old_files(site: &Site, name: &str) -> Result<()> {
 /// The closed disk is written again with what it holds. Then its files are those from before, under the later head.
 fn set_files_back(site: &Site, name: &str) -> Result<()> {
     let (folder, earlier) = (site.lab.disk_folder(name)?, site.path(&format!("{name}.earlier")));
-    copy(&folder, &earlier)?;
+    // Silent peers make a host put the last write in a rescue. Only its own head shows that such a file has counted (D4).
+    wait_until("the disk ends in no rescue", || match head_in(&folder)?.base.is_rescue() {
+        true => write_half_and_close(site, name).map(|()| false),
+        false => Ok(true),
+    })?;
+    copy_under_one_head(site, name, &folder, &earlier)?;
     fs::remove_dir_all(earlier.join("head"))?;
     write_half_and_close(site, name)?;
     // Or a later power cut would bring back files that the owner has deleted.
     site.cut_power(Default::default())?;
     for entry in fs::read_dir(&folder)? {
-        Some(entry?.path()).filter(|path| path.is_file()).map(fs::remove_file).transpose()?;
+        match Some(entry?.path()).filter(|path| path.is_file()).map(fs::remove_file) {
+            // The disk's upkeep may delete a file first.
+            Some(Err(error)) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
+            _ => {}
+        }
     }
     copy(&earlier, &folder)?;
     // A host finds the damage when it takes the disk over for this attach.
@@ -442,7 +453,7 @@ fn set_files_back(site: &Site, name: &str) -> Result<()> {
 
 fn snapshot_of_deleted_clone(site: &Site, name: &str) -> Result<()> {
     half_written_clone(site, name)?;
-    copy(&site.volume("."), &site.path(&format!("{name}.snapshot")))?;
+    copy_under_one_head(site, name, &site.volume("."), &site.path(&format!("{name}.snapshot")))?;
     site.run(&format!("disk delete {name}"))
 }
 
@@ -493,7 +504,7 @@ fn disk_after_power_cut(site: &Site, name: &str) -> Result<()> {
 /// Copies the array to `NAME.snapshot` while a disk's content is in its segments alone, and deletes that disk.
 fn snapshot_of_deleted_disk(site: &Site, name: &str) -> Result<()> {
     logged_disk(site, name)?;
-    copy(&site.volume("."), &site.path(&format!("{name}.snapshot")))?;
+    copy_under_one_head(site, name, &site.volume("."), &site.path(&format!("{name}.snapshot")))?;
     site.lab.heal_mounts(None)?;
     site.detach(name)?;
     site.run(&format!("disk delete {name}"))
@@ -558,7 +569,9 @@ fn clone_in_use_and_no_etcd(site: &Site, name: &str) -> Result<()> {
 
 /// After a recovery the old daemons end by themselves, for systemd to start them again.
 pub fn replace_old_daemons(site: &Site) -> Result<()> {
-    wait_until("the old daemons have ended", || Ok((0..HOSTS).all(|host| !site.lab.is_running(Node::Host(host)))))?;
+    let running = || (0..HOSTS).map(Node::Host).filter(|host| site.lab.is_running(*host));
+    wait_until("the old daemons have ended", || Ok(running().next().is_none()))
+        .map_err(|error| anyhow!("{error}{}", String::from_iter(running().map(|host| site.last_words_of(host)))))?;
     site.start_hosts()
 }
 
@@ -642,9 +655,21 @@ fn state_of_last_host(site: &Site) -> Result<Value> {
         .map_or(Value::Null, |it| it["state"].clone()))
 }
 
-fn copy(from: &std::path::Path, to: &std::path::Path) -> Result<()> {
-    // It fails if a host removes an old notice under its hands.
-    wait_until("cp succeeds", || {
-        Ok(Command::new("cp").args(["-aT", "--sparse=always"]).args([from, to]).status()?.success())
+/// A snapshot is of one instant. A copy is not, and the disk's upkeep may begin at any time.
+fn copy_under_one_head(site: &Site, name: &str, from: &Path, to: &Path) -> Result<()> {
+    let folder = site.lab.disk_folder(name)?;
+    wait_until("a copy has only one head's files", || {
+        _ = fs::remove_dir_all(to);
+        let head = head_in(&folder)?;
+        Ok(try_to_copy(from, to)? && head_in(&folder)? == head)
     })
+}
+
+fn copy(from: &Path, to: &Path) -> Result<()> {
+    wait_until("cp succeeds", || try_to_copy(from, to))
+}
+
+/// It fails if a host removes or renames a file under its hands.
+fn try_to_copy(from: &Path, to: &Path) -> Result<bool> {
+    Ok(Command::new("cp").args(["-aT", "--sparse=always"]).args([from, to]).status()?.success())
 }

@@ -274,13 +274,21 @@ impl Site {
 
     /// What `status` says, and the end of each host's log.
     pub fn last_words(&self) -> String {
-        let mut words = format!("\n{}", self.query("status").unwrap_or_else(|error| error.to_string()));
-        for host in (0..HOSTS).map(Node::Host) {
-            let log = fs::read_to_string(self.lab.log_path(host)).unwrap_or_default();
-            let lines = Vec::from_iter(log.lines());
-            words.extend(lines[lines.len().saturating_sub(20)..].iter().map(|line| format!("\n    {host}: {line}")));
-        }
-        words
+        let status = self.query("status").unwrap_or_else(|error| error.to_string());
+        format!("\n{status}{}", String::from_iter((0..HOSTS).map(|host| self.last_words_of(Node::Host(host)))))
+    }
+
+    /// With the kernel's letter for its state, since a daemon that something has paused says nothing of that.
+    pub fn last_words_of(&self, host: Node) -> String {
+        let stat = procfs::process::Process::new(self.lab.pid(host).cast_signed()).and_then(|process| process.stat());
+        let state = match stat {
+            Ok(stat) if self.lab.is_running(host) => format!("is in state {}", stat.state),
+            _ => "has ended".into(),
+        };
+        let log = fs::read_to_string(self.lab.log_path(host)).unwrap_or_default();
+        let lines = Vec::from_iter(log.lines());
+        let last = lines[lines.len().saturating_sub(20)..].iter().map(|line| format!("\n    {host}: {line}"));
+        format!("\n    {host} {state}{}", String::from_iter(last))
     }
 
     pub fn ensure_no_host_panicked(&self) -> Result<()> {

@@ -2,9 +2,12 @@
 
 use crate::site::{PATIENCE, Site};
 use anyhow::{Context, Result, bail, ensure};
+use blockpool_block::HeadName;
+use blockpool_disk::Head;
 use serde_json::Value;
 use std::collections::BTreeMap;
 use std::fmt;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 /// The size of every disk and image.
@@ -70,6 +73,12 @@ impl fmt::Debug for State {
     }
 }
 
+pub fn head_in(folder: &Path) -> Result<Head> {
+    let names = std::fs::read_dir(folder.join("head"))?.flatten().map(|entry| entry.file_name());
+    let mut heads = names.filter_map(|name| HeadName::from(name.to_str()?).try_into().ok());
+    heads.next().context("there is no head")
+}
+
 /// The operator's lists of disks and of images, at one time.
 pub struct Listing {
     disks: BTreeMap<String, Value>,
@@ -106,9 +115,7 @@ impl Listing {
     /// Whether the listed epoch, or a later one, has begun a reset, a revert or a reopen.
     fn is_replaced_since(&self, site: &Site, name: &str) -> Result<bool> {
         let folder = site.volume(self.disks[name]["folder"].as_str().context("no folder is listed")?);
-        let names = std::fs::read_dir(folder.join("head"))?.flatten().map(|entry| entry.file_name());
-        let mut heads = names.filter_map(|name| blockpool_block::HeadName::from(name.to_str()?).try_into().ok());
-        let head: blockpool_disk::Head = heads.next().context("there is no head")?;
+        let head = head_in(&folder)?;
         let listed = self.disks[name]["epoch"].as_u64().context("no epoch is listed")?;
         Ok(head.content_since > 1 && u64::from(head.content_since) >= listed)
     }
