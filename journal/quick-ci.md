@@ -76,9 +76,30 @@ The daemon still ends with that call, after all its work is done. It could crash
 `scripts/lint-scripts` runs ShellCheck, Ruff and mypy on every script that `scripts/unlinted` doesn't list. That list has the older files, less the shell scripts that passed as they were.
 Asking git which files are new would fail in a shallow clone.
 
-## A failure that is not traced
+## A reopen that went back too far
 
-At 15ace60d two series of `disk reopen … --accept-damage … of a half-written clone` failed in their first trial, at the same moment, while the machine's load was about 200. The five other series passed, and so did 21 repeats of that trial on a quiet machine.
+At 15ace60d two series of `disk reopen … --accept-damage … of a half-written clone` failed in their first trial, at the same moment, while the machine's load was about 200.
 The test copies a folder, writes the disk again, and puts the copy back. The reopen then found the folder ending at its first epoch, and said so, where the test expects the copy's drained write.
 
-In one of the labs a host was sending its requests through others just then. So we suppose that a late copy of a delete removed a file that the test had put back. The copy may also have met the disk's upkeep. Neither has been shown.
+| Guess | Finding |
+|---|---|
+| A late copy of a delete removed a file that the test had put back | Not tried. It takes a late rename and a late delete of the same file, since a sweep renames first and a reopen undoes that |
+| The files were put back amid the disk's upkeep | 64 folders were put back at random moments of their upkeep. Every reopen ended at the copy's write |
+| **The drained write was in a rescue** | With both other hosts paused for 1 to 3 s during the detach, the owner finds no peer, and the disk closes on a rescue. Both series that were tried then failed with the same words |
+
+Under a later head, nothing shows that an earlier epoch's rescue has counted, and it may hold writes that never committed. So the reopen rightly passes it over, says what is lost, and keeps the files (D4).
+The test was wrong to expect more. It now writes the disk again until its base is no rescue. The failed labs' files were gone, so the match rests on the words and on the stall.
+
+The same test took a slow copy for a snapshot, and copied over the remains of a failed try. It now begins anew unless the disk's head was the same throughout.
+
+## A daemon that didn't end
+
+At dc5e0330 one series failed at its end: `recover` had no answer from one host, and an old daemon was still there 90 s later. Its log was lost. Two causes were found that give just that, and both are mended.
+
+- **Another test paused it.** The scripts' `power_cut` sent SIGSTOP to every host's last pid. `orphaned-mirror-is-never-logged` calls it 20 s after one host has ended, and never continues that pid.
+  The machine has 32,768 pids, which come round within a minute, and a signal to any thread's number reaches its whole process. The scripts run beside the interrupted commands.
+  The scripts' `pid` now gives no number that has passed to another process.
+- **It took the array for a copy.** If the array loses a host's trial file before the others look for it, they deny it (R19). Without etcd such a verdict is never taken back, so the host can't answer, nor put its disks away.
+  Removing the file by hand gave both symptoms, if that host owned a disk. A denial now counts only if the file is still there.
+
+The first is the likelier: in 48 starved series of that kind no trial was denied. Neither is proven, so the test now prints the state and the log of a daemon that stays.
