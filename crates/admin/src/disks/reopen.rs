@@ -36,7 +36,7 @@ pub enum Acceptance {
 
 /// A reopen that is safe, and lacks only the operator's word.
 struct Plan<'a> {
-    disk: &'a DiskRecord,
+    row: &'a DiskRow,
     host: LiveHost,
     prospect: Prospect,
     lost_image: Option<String>,
@@ -59,7 +59,7 @@ impl Operator {
             Some(_) if accepted == Acceptance::Nothing => {
                 bail!("reopening gives up acknowledged writes; if that is meant, add --accept-data-loss")
             }
-            Some(plan) => self.carry_out(&plan, &say).await.map(|()| bar.inc(1)).and(Ok(None)),
+            Some(plan) => self.carry_out(&plan, &roll_call, &say).await.map(|()| bar.inc(1)).and(Ok(None)),
             None if names.is_empty() || is_just_reopened(row) => Ok(None),
             None if let Some(wait) = row.wait.as_ref().filter(|it| !matches!(it.trouble, Trouble::NoHolder(_))) => {
                 bail!("disk {} is {}, which no reopen mends; {}", row.name, wait.cause(), wait.next_step(&row.name))
@@ -74,10 +74,10 @@ impl Operator {
         }
         let code = code_of(&damaged);
         if accepted == Acceptance::Damage(code.clone()) {
-            let reopens = Vec::from_iter(damaged.iter().map(|plan| self.carry_out(plan, &say)));
+            let reopens = Vec::from_iter(damaged.iter().map(|plan| self.carry_out(plan, &roll_call, &say)));
             results.extend(stream::iter(reopens).buffered(REOPENS_IN_FLIGHT).collect::<Vec<_>>().await);
         } else if !damaged.is_empty() {
-            let names = some_of(&Vec::from_iter(damaged.iter().map(|plan| &*plan.disk.name)));
+            let names = some_of(&Vec::from_iter(damaged.iter().map(|plan| &*plan.row.name)));
             let refusal = anyhow!(
                 "not reopened, since their files are damaged or old: {names}; put the right ones back, or give up what \
                  was just shown with --accept-data-loss --accept-damage {code}"
@@ -130,8 +130,17 @@ impl Operator {
             let has_holder = holders.iter().any(|holder| roll_call.has_answered(*holder));
             say(&format!("{name}: {}", self.witnesses_of_flushes(owner, has_holder).await?));
         }
-        if is_damaged(&prospect) {
-            self.ensure_others_agree(disk, &host, &prospect).await?;
+        if is_damaged(&prospect)
+            && let Some(second) = self.host_that_disagrees(disk, &host, &prospect).await?
+        {
+            // The owner of a damaged disk still changes its head, as when a peer falls silent.
+            ensure!(
+                self.survey(disk, &host).await?.head.supersedes(prospect.head.epoch),
+                "disk {name} is not reopened, since {} and {second} find different things in its folder; check their \
+                 paths to the array",
+                host.name
+            );
+            return Box::pin(self.plan_reopen(row, roll_call, say)).await;
         }
         if self.loses_unchecked(disk, &prospect).await? {
             say(&format!(
@@ -140,7 +149,7 @@ impl Operator {
                  restore {name} --from FOLDER --as NAME --allow-older` with the array's own folder keeps that part"
             ));
         }
-        Ok(Some(Plan { disk, host, prospect, lost_image }))
+        Ok(Some(Plan { row, host, prospect, lost_image }))
     }
 
     /// A flush that the array has lost, and that no witness has, leaves the same bytes as one that was never made.
@@ -177,8 +186,9 @@ impl Operator {
         Ok(self.array.mishap(&image.volume).await?.map(|_| image.volume.to_string()))
     }
 
-    async fn carry_out(&self, Plan { disk, host, prospect, .. }: &Plan<'_>, say: &impl Fn(&str)) -> Result<()> {
-        let name = &disk.name;
+    async fn carry_out(&self, plan: &Plan<'_>, roll_call: &RollCall, say: &impl Fn(&str)) -> Result<()> {
+        let Plan { row, host, prospect, .. } = plan;
+        let (disk, name) = (&row.record, &row.name);
         let newest = prospect.witnessed.as_ref().unwrap_or(&prospect.head);
         // A VM with no connection has lost its writes already, and no host lets it in again (R34).
         if let InUse::Yes(user @ User::Connected { .. }) = self.in_use(name, newest, ANSWER_TO_START_WITHIN).await? {
@@ -187,10 +197,15 @@ impl Operator {
         let failed = || format!("can't reopen disk {name}");
         match self.command_at(Some(host), disk, Command::Reopen(prospect.clone().into())).await.with_context(failed)? {
             // The command is sent again if its answer is lost, so the change may be this very reopen.
-            Err(CommandError::ProspectChanged) => ensure!(
-                self.head(disk).await?.content_since > newest.epoch.number,
-                "disk {name} has changed meanwhile; see `blockpool status`"
-            ),
+            Err(CommandError::ProspectChanged) if self.head(disk).await?.content_since > newest.epoch.number => {}
+            Err(CommandError::ProspectChanged) => {
+                // The operator's code stands for the loss, whichever head it is found under (R28).
+                let next = if is_damaged(prospect) { self.plan_reopen(row, roll_call, say).await? } else { None };
+                let next = next
+                    .filter(|next| next.prospect.head.supersedes(prospect.head.epoch) && loss_of(next) == loss_of(plan))
+                    .with_context(|| format!("disk {name} has changed meanwhile; see `blockpool status`"))?;
+                return Box::pin(self.carry_out(&next, roll_call, say)).await;
+            }
             verdict => _ = verdict.with_context(failed)?,
         }
         // It may have gone back to before a reset or a growth.
@@ -235,18 +250,16 @@ impl Operator {
     }
 
     /// One host's trouble with the array is no reason to give anything up, so a second host reads the folder too (R28).
-    async fn ensure_others_agree(&self, disk: &DiskRecord, first: &LiveHost, prospect: &Prospect) -> Result<()> {
+    async fn host_that_disagrees(
+        &self,
+        disk: &DiskRecord,
+        first: &LiveHost,
+        prospect: &Prospect,
+    ) -> Result<Option<String>> {
         let members = self.contacts.members().await?;
         let is_other = |(id, live): &(&Incarnation, &LiveHost)| **id != first.member.id && !live.member.leaving;
-        let Some((_, second)) = members.iter().find(is_other) else { return Ok(()) };
-        ensure!(
-            self.survey(disk, second).await? == *prospect,
-            "disk {} is not reopened, since {} and {} find different things in its folder; check their paths to the array",
-            disk.name,
-            first.name,
-            second.name
-        );
-        Ok(())
+        let Some((_, second)) = members.iter().find(is_other) else { return Ok(None) };
+        Ok((self.survey(disk, second).await? != *prospect).then(|| second.name.clone()))
     }
 
     /// No host looks at a closed disk until it is used, so its head is read here. The array may have gone back, or a power
@@ -285,15 +298,16 @@ fn is_damaged(prospect: &Prospect) -> bool {
 
 /// It changes with the set of disks, and with what any of them would lose.
 fn code_of(damaged: &[Plan]) -> String {
-    let digest = |Plan { disk, prospect: it, lost_image, .. }: &Plan| {
-        // A later epoch may have had writes that no position tells of.
-        let newest = it.witnessed.as_ref().map(|head| head.epoch);
-        let loss = (disk.id, it.position, it.lost, newest, it.unreadable_blocks, it.is_salvaged);
-        let loss = (loss, &it.damaged_snapshots, lost_image);
-        *blake3::hash(&serde_json::to_vec(&loss).expect("it has a JSON form")).as_bytes()
-    };
-    let digests = Vec::from_iter(BTreeSet::from_iter(damaged.iter().map(digest)));
+    let digests = Vec::from_iter(BTreeSet::from_iter(damaged.iter().map(loss_of)));
     blake3::hash(digests.as_flattened()).to_hex()[..CODE_DIGITS].into()
+}
+
+fn loss_of(Plan { row, prospect: it, lost_image, .. }: &Plan) -> [u8; blake3::OUT_LEN] {
+    // A later epoch may have had writes that no position tells of.
+    let newest = it.witnessed.as_ref().map(|head| head.epoch);
+    let loss = (row.record.id, it.position, it.lost, newest, it.unreadable_blocks, it.is_salvaged);
+    let loss = (loss, &it.damaged_snapshots, lost_image);
+    *blake3::hash(&serde_json::to_vec(&loss).expect("it has a JSON form")).as_bytes()
 }
 
 fn describe(prospect: &Prospect, was_open: bool, lost_image: Option<&str>) -> String {
