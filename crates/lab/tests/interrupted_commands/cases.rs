@@ -1,5 +1,6 @@
 //! The commands, each with the scene that it starts from and the one that it must end in.
 
+use crate::inventory::paths_under;
 use crate::site::{HOSTS, Site, wait_until};
 use crate::state::{Kind, Listing, SIZE_BYTES, content, head_in};
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -482,8 +483,7 @@ fn write_again(site: &Site, name: &str) -> Result<Client> {
 }
 
 /// Leaves the disk's content in its segments alone, and its owner unable to write it back until the mounts are healed.
-fn logged_disk(site: &Site, name: &str) -> Result<()> {
-    empty_disk(site, name)?;
+fn log_content(site: &Site, name: &str) -> Result<()> {
     let _first = site.write(LAST_HOST, name, &content(DRAINED))?;
     site.run(&format!("drain {name}"))?;
     site.run(&format!("disk durable-flush {name} on"))?;
@@ -494,16 +494,31 @@ fn logged_disk(site: &Site, name: &str) -> Result<()> {
 fn disk_after_power_cut(site: &Site, name: &str) -> Result<()> {
     // A disk that has just been read is not clean yet, and would wait too.
     drain_dirty_disks(site)?;
-    logged_disk(site, name)?;
-    site.lab.kill_all_hosts()?;
-    site.lab.heal_mounts(None)?;
-    site.start_hosts()?;
+    empty_disk(site, name)?;
+    let folder = site.lab.disk_folder(name)?;
+    wait_until("the power goes while the disk has a peer", || {
+        log_content(site, name)?;
+        site.lab.kill_all_hosts()?;
+        let has_lost_log = has_log_in_memory(&folder)?;
+        site.lab.heal_mounts(None)?;
+        site.start_hosts().map(|()| has_lost_log)
+    })?;
     wait_until_waiting(site, name)
+}
+
+/// An owner whose peers fall silent goes on alone, or rescues its log. Its disk then needs no reopen (S9, S15).
+fn has_log_in_memory(folder: &Path) -> Result<bool> {
+    let head = head_in(folder)?;
+    let epoch = format!("{:08x}{:016x}", head.epoch.number, head.epoch.nonce);
+    let rescues = format!("{epoch}f0")..format!("{epoch}f8");
+    let is_rescue = |file: &String| rescues.contains(file) && file.ends_with(".header");
+    Ok(!head.peers().is_empty() && !paths_under(folder).iter().any(is_rescue))
 }
 
 /// Copies the array to `NAME.snapshot` while a disk's content is in its segments alone, and deletes that disk.
 fn snapshot_of_deleted_disk(site: &Site, name: &str) -> Result<()> {
-    logged_disk(site, name)?;
+    empty_disk(site, name)?;
+    log_content(site, name)?;
     copy_under_one_head(site, name, &site.volume("."), &site.path(&format!("{name}.snapshot")))?;
     site.lab.heal_mounts(None)?;
     site.detach(name)?;
