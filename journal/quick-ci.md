@@ -103,3 +103,11 @@ At dc5e0330 one series failed at its end: `recover` had no answer from one host,
   Removing the file by hand gave both symptoms, if that host owned a disk. A denial now counts only if the file is still there.
 
 The first is the likelier: in 48 starved series of that kind no trial was denied. Neither is proven, so the test now prints the state and the log of a daemon that stays.
+
+## Pausing hosts at random
+
+Starving the labs found nothing, but pausing one or two of a lab's hosts for 0.5 to 2.5 s, about every 10 s, failed 9 of the first 34 series. It is what a crowded machine does, at no cost in CPU.
+
+- **Eight were the product's.** The owner of a damaged disk replaces a silent peer, which changes the head. A reopen then said that two hosts find different things, or that the disk had changed.
+  It now looks again if the head has moved on, and goes on if the loss is the one that the code stands for. `repairs/new-peer-stops-reopen` plays both moments.
+- **One seems to be the test's.** A disk didn't wait after a power cut, as is right if its owner had gone on alone or rescued its log. The test now sets that scene anew if the head or the folder shows so.
