@@ -155,11 +155,13 @@ fn watch(writer: &Weak<Writer>, mut child: Child, mut stand_in: StandIn<MarkFile
         thread::sleep(CHECK_EVERY);
     }
     if let Some(writer) = writer.upgrade() {
-        tracing::warn!("the writer process has ended; another takes its place");
         writer.finish();
         writer.channels.break_all();
         let has_finished = matches!(child.try_wait(), Ok(Some(status)) if status.success());
         writer.has_died.store(!has_finished, Ordering::Release);
+        if !has_finished {
+            tracing::warn!("the writer process has died; another takes its place");
+        }
     }
     while let Some(writer) = writer.upgrade() {
         if matches!(block_on(stand_in.for_own(&writer.host, &SystemClock, &writer.writes)), Ok(true)) {
