@@ -37,18 +37,20 @@ check: build
 	@scripts/install-tools test
 	BLOCKPOOL_BIN=$(TARGET)/release check/run --seed $(SEED)
 
-# $(call build-earlier,NAME,COMMIT,PACKAGES) puts an earlier release's programs into $(TARGET)/NAME/target/release.
+# $(call build-earlier,NAME,COMMIT,PACKAGES) puts an earlier release's programs into $(TARGET)/NAME/target/release, and its package into $(TARGET)/NAME.
 define build-earlier
 mkdir -p $(TARGET)/$(1) && git archive $(2) | tar -x -C $(TARGET)/$(1)
-cd $(TARGET)/$(1) && cargo build --release --target-dir target $(3)
+cd $(TARGET)/$(1) && cargo build --release --target-dir target $(3) && packaging/build-deb target/release/blockpool .
 endef
 
-# Some of the scripts that CI leaves out upgrade a site of 0.2.0, of the preview or of 0.3.0.
+# Some of the scripts that CI leaves out upgrade a site of an earlier release.
 check-libvirt check-more: export BLOCKPOOL_OLD = $(TARGET)/0.2.0/target/release
 check-libvirt check-more: export BLOCKPOOL_PREVIEW = $(TARGET)/preview/target/release
 earlier-releases:
+	$(call build-earlier,0.1.0,5d7203d,-p blockpool)
 	$(call build-earlier,0.2.0,d766f73,-p blockpool)
 	$(call build-earlier,preview,f518cb3a,-p blockpool -p blockpool-lab)
+	$(call build-earlier,0.3.0,413b4366,-p blockpool)
 	scripts/build-releases 0.3.0
 
 # Migrations, saves and restores under real libvirt and QEMU: see docs/libvirt.md. Needs root.
