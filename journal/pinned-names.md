@@ -35,6 +35,8 @@ Its sockets and libraries would tell, but reading those takes `CAP_SYS_PTRACE`, 
 `relayed-reader-of-0-3-0-mixes` was first put down to 0.3.0 leaving no note of a reader behind a relay. It leaves one, under the relay's process. A forking relay ends that process with the connection, so the new daemon took the reader for gone.
 0.3.0 listed sockets only for a client that reconnects. So a note of its with none, whose process has ended, now stands for an unseen reader. A tool that the upgrade has cut off counts too, which concerns only later readers behind a relay.
 A reader whose daemon had already been restarted under 0.3.0, and that has been idle since, has lost its note there. Nothing can tell of that one.
+The stop for the upgrade loses it too, if the relay's process ends just before 0.3.0's sweep, which comes once a second. On a busy machine that was 4 runs of 40, so the script now pauses that process until the daemon has ended,
+and `reader-that-0-3-0-forgot-mixes` plays the other case. Counting an unseen reader for every disk of an upgraded site would close it, but would then refuse every plain name behind a relay after its disk's first reset.
 
 ## What can't be done
 
