@@ -111,3 +111,5 @@ Starving the labs found nothing, but pausing one or two of a lab's hosts for 0.5
 - **Eight were the product's.** The owner of a damaged disk replaces a silent peer, which changes the head. A reopen then said that two hosts find different things, or that the disk had changed.
   It now looks again if the head has moved on, and goes on if the loss is the one that the code stands for. `repairs/new-peer-stops-reopen` plays both moments.
 - **One seems to be the test's.** A disk didn't wait after a power cut, as is right if its owner had gone on alone or rescued its log. The test now sets that scene anew if the head or the folder shows so.
+
+Afterwards 1 of 18 such series failed, where a second host again found something else. Its new mount was unconfirmed just then, since the others were paused, so it may have taken failed reads for bad sectors. That was not shown, and is not mended. The reopen had changed nothing.
