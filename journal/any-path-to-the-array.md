@@ -118,7 +118,8 @@ With four hosts, 18 of a clone's 63 cold reads had no answer after 40 s. If the 
 | The host passes itself by as a home | The same for errors, and it is a second judge of the same path |
 | **The pool's reads go through the same code as the disks' requests** | A task for each read of the array. Boot traces are left out, since no guest waits for them and a missing one is usual |
 
-Only the last was built.
+Only the last was built. At first images and disks shared one verdict on the path, and the simulator failed 2 seeds of 179: one hung read of an index had made two hosts take their paths for lost, and they passed a disk back and forth. So each has its own verdict.
+A hung read is now a task, and the simulator's last check wants no task left. So it answers the hung reads of indexes just before that check, and no earlier.
 
 ## What is left
 

@@ -225,6 +225,7 @@ impl World {
             })
         };
         if self.dice.percent(30) {
+            self.mend_indexes();
             self.wait_until(90, "hosts to let go", is_idle, |_| {})
                 .or_else(|stuck| Verdict::Unbounded.because(stuck.detail))?;
         }

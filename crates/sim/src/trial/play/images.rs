@@ -14,6 +14,9 @@ use blockpool_host::{Export, Input, Message};
 use blockpool_pool::index::{ENTRIES, Layout};
 use std::time::Duration;
 
+/// Longer than any trial.
+pub const HANG: Duration = Duration::from_secs(100_000);
+
 impl World {
     /// Each read has a connection of its own.
     pub fn keep_reading_images(&mut self) -> Checked {
@@ -64,6 +67,12 @@ impl World {
         }
     }
 
+    /// A host has a task for each read that the array has yet to answer.
+    pub fn mend_indexes(&mut self) {
+        self.images.iter_mut().for_each(|image| image.trouble_percent = 0);
+        std::mem::take(&mut self.hung_answers).into_iter().for_each(|(host, answer)| self.give(host, answer));
+    }
+
     /// The answer and how long it takes, unless the op is for a home volume or a session.
     pub fn apply_for_pool(&mut self, op: &ArrayOp) -> Option<(ArrayResult, Duration)> {
         match op {
@@ -87,7 +96,7 @@ impl World {
         }
         if let Some(image) = self.images.iter().find(|it| Layout::of(&it.record.volume).volume().id == volume.id) {
             let took = match self.dice.percent(image.trouble_percent) {
-                true => Duration::from_secs(self.dice.one_of(&[2, 8, 100_000])),
+                true => Duration::from_secs(self.dice.one_of(&[2, 8, HANG.as_secs()])),
                 false => self.dice.millis(1.0, 125.0),
             };
             return Some((failed_if(self.dice.percent(image.trouble_percent), read(image.index(self.now))), took));

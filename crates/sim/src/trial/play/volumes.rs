@@ -36,7 +36,11 @@ impl World {
         let result = if let Some(result) = self.answer_without_volume(host, &op) {
             result
         } else if let Some((result, took)) = self.apply_for_pool(&op) {
-            return Ok(self.give_at(self.now + took, host, Input::Array { tag, result }));
+            let answer = Input::Array { tag, result };
+            return Ok(match took {
+                super::images::HANG => self.hung_answers.push((host, answer)),
+                _ => self.give_at(self.now + took, host, answer),
+            });
         } else if self.plan.scene == Scene::SharedMount && self.handle_on_mount(host, tag, &op) {
             return Ok(());
         } else {

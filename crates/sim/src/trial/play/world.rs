@@ -60,6 +60,8 @@ pub(crate) struct World {
     pub links: BTreeMap<(usize, usize), Time>,
     /// When the array last failed a request.
     pub array_failed_at: Option<Time>,
+    /// To reads of indexes. They come only at the very end.
+    pub hung_answers: Vec<(Incarnation, blockpool_host::Input)>,
     /// Faults and commands come only until then.
     pub calm_from: Time,
 
@@ -100,6 +102,7 @@ impl World {
             cuts: BTreeMap::new(),
             links: BTreeMap::new(),
             array_failed_at: None,
+            hung_answers: Vec::new(),
             subjects: Vec::new(),
             guests: Vec::new(),
             connections: BTreeMap::new(),
