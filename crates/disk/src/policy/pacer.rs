@@ -8,9 +8,10 @@
 //! higher its target. So all hosts end up with the same rate per writer, and the queue is short unless many are waiting.
 //!
 //! The idle latency is only an estimate, and a busy network's delay passes for a queue. So a host whose batch is due has
-//! a [`Floor`]. On a full array that is off, and a host whose batch is late or awaited has a fixed share.
+//! a [`Floor`]. On a full array that adds little, and a host whose batch is late or awaited has a fixed share.
 
 use super::floor::{Floor, Pace};
+use crate::interface::message::FloorNews;
 use blockpool_block::{IdleLatency, Incarnation, Time};
 use futures::channel::oneshot;
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,16 +58,14 @@ const MANY_WRITERS: usize = 4;
 const LATE_INTERVALS: f64 = 1.2;
 /// Where many guests fill the buffers, the floor begins after this many. The share of late hosts has had its chance by then.
 const CROWDED_INTERVALS: f64 = 1.25;
-/// A host that is late after this many has tried for long enough to suspect a full array.
-const SWAMPED_INTERVALS: u32 = 3;
 /// Sending may catch up by this much, since timers are coarse.
 const SLACK: Duration = Duration::from_millis(2);
 /// However slow the array has been, an op delays the next by no more than this.
 const LONGEST_GAP: Duration = Duration::from_millis(500);
 /// Above this, the mean would take many seconds of gaps to follow an array that has become quick again.
 const SLOW_SECONDS: f64 = 0.25;
-/// So gaps then go by at most this many times the last answer's latency.
-const LAST_ANSWERS: f64 = 16.0;
+/// So any answer that is this many times as quick then halves it.
+const MUCH_QUICKER: f64 = 4.0;
 /// A request that has taken this many times the usual latency no longer holds up the host's other disks.
 const HUNG_LATENCIES: f64 = 10.0;
 const HUNG_AT_THE_LATEST: Duration = Duration::from_secs(1);
@@ -84,7 +83,7 @@ pub(crate) enum Priority {
 
 pub(crate) struct Pacer {
     pub idle: IdleLatency,
-    pub floor: Floor,
+    floor: Floor,
     pub hosts: usize,
     /// How many disks are being written while the buffers fill.
     pub writers: usize,
@@ -102,9 +101,8 @@ pub(crate) struct Pacer {
     next_send: Time,
     /// When the gap before `next_send` began, and for how many ops it is.
     gap_since: (Time, usize),
+    /// Of writes.
     mean_seconds: f64,
-    /// Of any paced request. The mean is only of writes.
-    last_seconds: f64,
     /// The window has held a request back since the last answer. Only then does it grow.
     was_limited: bool,
 }
@@ -128,7 +126,6 @@ impl Pacer {
             next_send,
             gap_since: Default::default(),
             mean_seconds,
-            last_seconds: mean_seconds,
             was_limited,
         }
     }
@@ -151,15 +148,14 @@ impl Pacer {
             mean_seconds: self.mean_seconds,
             idle_seconds: self.idle.seconds(),
             window: self.window_without_floor(now),
-            is_swamped: self.writers > 0 || self.oldest_batch(now) > Some(self.interval * SWAMPED_INTERVALS),
-            is_crowded,
+            bearable_window: AWAITED_CLUSTER_WINDOW / self.sharing_hosts(),
+            is_pressed: self.writers > 0,
             time_of_day: self.idle.time_of_day(now),
         };
         self.floor.tick(pace, GREATEST_WINDOW);
         // A gap that was left at a lower pace may last for seconds.
-        let (since, ops) = self.gap_since;
-        if let Ok(gap) = Duration::try_from_secs_f64(ops as f64 * self.mean_seconds / self.floor.window()) {
-            self.next_send = self.next_send.min(since + gap);
+        if self.floor.window() > 0.0 {
+            self.next_send = self.next_send.min(self.end_of_gap(now));
         }
     }
 
@@ -183,6 +179,14 @@ impl Pacer {
     /// For this host's heartbeats.
     pub fn late_share(&self, now: Time) -> f32 {
         (OWN_WEIGHT * f32::from(self.is_late(now)) + (1.0 - OWN_WEIGHT) * self.others_late_share()).min(1.0)
+    }
+
+    pub fn floor_news(&self, now: Time) -> FloorNews {
+        self.floor.to_tell(self.idle.time_of_day(now))
+    }
+
+    pub fn hear_floor_news(&mut self, now: Time, news: FloorNews) {
+        self.floor.hear(self.idle.time_of_day(now), news);
     }
 
     fn sharing_hosts(&self) -> f64 {
@@ -248,18 +252,16 @@ impl Pacer {
     fn end_of_gap(&self, now: Time) -> Time {
         let (since, ops) = self.gap_since;
         let pace = if self.is_urgent(now) { 1.0 } else { self.idle.share_of_pace(now) };
-        let seconds = if self.is_mean_outdated() { LAST_ANSWERS * self.last_seconds } else { self.mean_seconds };
-        since + Duration::from_secs_f64(ops as f64 * seconds / (self.window(now) * pace)).min(LONGEST_GAP * ops as u32)
-    }
-
-    fn is_mean_outdated(&self) -> bool {
-        self.mean_seconds > SLOW_SECONDS.max(LAST_ANSWERS * self.last_seconds)
+        let seconds = ops as f64 * self.mean_seconds;
+        let own = Duration::from_secs_f64(seconds / (self.window_without_floor(now) * pace));
+        let floors = self.floor.gap(self.idle.time_of_day(since), seconds);
+        since + floors.map_or(own, |floors| floors.min(own)).min(LONGEST_GAP * ops as u32)
     }
 
     /// A paced request has returned after this long.
     pub fn note_answer(&mut self, now: Time, took: Duration) {
-        self.last_seconds = took.as_secs_f64();
-        if self.is_mean_outdated() {
+        if self.mean_seconds > SLOW_SECONDS.max(MUCH_QUICKER * took.as_secs_f64()) {
+            self.mean_seconds /= 2.0;
             self.next_send = self.next_send.min(self.end_of_gap(now));
         }
     }
@@ -293,7 +295,7 @@ impl Pacer {
         // The answers that an outage has delayed would otherwise hold the pace down long after it.
         self.mean_seconds += (seconds.min(8.0 * mean_when_sent) - self.mean_seconds) / 8.0;
         self.idle.add(now, seconds);
-        self.floor.learn(seconds);
+        self.floor.learn(self.idle.time_of_day(now).saturating_sub(took), seconds);
         let Some(idle_seconds) = self.idle.seconds().filter(|_| !self.idle.is_probing(now)) else { return };
         let writers = (self.writers * FIRST_WRITERS.0).min(self.writers + FIRST_WRITERS.1) as f64;
         let writers = writers.clamp(if self.is_urgent(now) { URGENT_WRITERS } else { 1.0 }, MOST_WRITERS);

@@ -1,7 +1,7 @@
 //! An owner's dealings with one host that it sends heartbeats to: the lease, credit, and what it has sent there.
 
 use super::lease::{LEASE_HELD, LogSet};
-use crate::interface::message::{Heartbeat, LogId, Rises};
+use crate::interface::message::{FloorNews, Heartbeat, LogId};
 use blockpool_block::{Fingerprint, MinLatency, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -69,10 +69,10 @@ impl Link {
         (self.term, self.leased_until) = (self.term, self.leased_until).max((term, asked_at + LEASE_HELD));
     }
 
-    pub fn heartbeat(&mut self, now: Time, idle: MinLatency, late_share: f32, rises: Rises) -> Heartbeat {
+    pub fn heartbeat(&mut self, now: Time, idle: MinLatency, late_share: f32, floor: FloorNews) -> Heartbeat {
         self.sent_bytes = [0, self.sent_bytes[0]];
         let ended = std::mem::take(&mut self.ended);
-        Heartbeat { asked_at: now, spent: self.spent, digest: self.logs.digest(), ended, idle, late_share, rises }
+        Heartbeat { asked_at: now, spent: self.spent, digest: self.logs.digest(), ended, idle, late_share, floor }
     }
 
     pub fn has_credit(&self) -> bool {

@@ -35,9 +35,7 @@ fn hosts_catch_up_within_seconds_once_a_slow_array_is_quick_again() {
     assert!(late.iter().all(|late| *late < Duration::from_secs(7)), "{late:?}");
 }
 
-/// A known issue: their rounds have failed, and the next is up to 32 s away (policy/floor/rounds.rs).
 #[test]
-#[should_panic(expected = "they stay late")]
 fn hosts_catch_up_within_seconds_if_a_slow_array_comes_back_behind_a_longer_path() {
     let late = late_after(30, 12, Duration::from_millis(100));
     assert!(late < Duration::from_secs(38), "they miss the next round too");

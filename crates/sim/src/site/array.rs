@@ -19,6 +19,14 @@ pub struct Limits {
     /// Half of the requests take this much longer.
     pub split: Nanos,
     pub path: Path,
+    pub narrowing: Option<Narrowing>,
+}
+
+/// From `Path::FROM` on, the array takes fewer ops for a while.
+#[derive(Clone, Copy, Debug)]
+pub struct Narrowing {
+    pub ops_per_second: u64,
+    pub lasts: Nanos,
 }
 
 /// What the way from the array adds to each answer, from `Path::FROM` on. The array itself is no slower.
@@ -51,6 +59,7 @@ impl Limits {
             distance: 0,
             split: 0,
             path: Path::Even,
+            narrowing: None,
         }
     }
 }
@@ -179,9 +188,14 @@ impl Array {
         delayed - arrival
     }
 
+    pub fn queue_time(&self, now: Nanos) -> Nanos {
+        self.free_at.saturating_sub(now)
+    }
+
     /// When the reply leaves.
     pub fn serve(&mut self, now: Nanos, work: Work) -> Nanos {
-        let op_time = SECOND / self.limits.ops_per_second;
+        let narrowing = self.limits.narrowing.filter(|it| (Path::FROM..Path::FROM + it.lasts).contains(&now));
+        let op_time = SECOND / narrowing.map_or(self.limits.ops_per_second, |it| it.ops_per_second);
         self.free_at = self.free_at.max(self.receiver.turn_to(now)) + work.ops() * op_time;
         let Limits { latency, jitter, split, .. } = self.limits;
         let latency = latency + split * self.random.below(2) - jitter

@@ -326,7 +326,18 @@ impl<A> Site<A> {
 
     /// What the loss of every host would cost now.
     pub fn oldest_unlogged(&self) -> Duration {
-        let disks = (0..self.servers.len()).filter_map(|host| self.status(host)).flat_map(|status| status.disks);
+        (0..self.servers.len()).map(|host| self.oldest_unlogged_on(host)).max().unwrap_or_default()
+    }
+
+    /// Of each host's oldest write, the youngest first.
+    pub fn unlogged_ages(&self) -> Vec<Duration> {
+        let mut ages = Vec::from_iter((0..self.servers.len()).map(|host| self.oldest_unlogged_on(host)));
+        ages.sort();
+        ages
+    }
+
+    pub fn oldest_unlogged_on(&self, host: usize) -> Duration {
+        let disks = self.status(host).into_iter().flat_map(|status| status.disks);
         disks
             .flat_map(|disk| disk.logs)
             .filter(|log| log.role != Role::Peer)

@@ -1,53 +1,41 @@
-//! The least pace of a host that has a batch due: as fast as it needs, unless that makes a queue at the array.
+//! The least pace of a host that has a batch due: as fast as it needs, unless that slows the array down.
 //!
-//! High latency doesn't show a queue, since a long or busy path has that too. But a queue that hosts make is *new*, and
-//! it delays *every* answer to *every* host. So hosts tell each other how far their quickest answers have risen lately.
-//! While all have risen, the floor is off. A queue then drains, and a longer path soon counts as usual.
+//! High latency doesn't show a queue, since a long or busy path has that too. But a queue drains when all hosts send less,
+//! and a path stays as it is. So all floors take [`Rests`] together, and the *slowdown* is how much longer an answer takes
+//! than in the last rest. The floor grows while the slowdown is small, and shrinks while it is large.
 //!
-//! The floor is a window that grows from the pacer's own, and only while no queue is in sight. So the latency that it
-//! causes never makes it larger. After a queue it goes back to what it was a second before. An array that stands still
-//! for a moment looks like a queue too, but comes whether the floor has just grown or not. Only if it has, the floor
-//! waits before it grows again, and each time for longer if the host is swamped.
-//!
-//! One host can gain on a full array too, at the others' cost. So hosts whose many guests fill the buffers try in [`Rounds`].
-//! See journal/a-floor-that-backs-off.md.
+//! One host has too few answers to tell, and could gain at the others' cost. So hosts pool their slowdowns, and each moves
+//! toward the *share* of their needs that the others get. Whoever holds the most thus sends the most, whatever came before.
+//! See journal/one-floor-for-all-hosts.md.
 
-mod rounds;
+mod rests;
 
-use crate::interface::message::Rises;
-use blockpool_block::TICK;
-use rounds::Rounds;
-use std::collections::VecDeque;
+use crate::interface::message::FloorNews;
+use rests::{Phase, Rests};
+use std::mem::take;
 use std::time::Duration;
 
-/// A rise is measured against this many ticks. So a path that becomes longer turns the floor off for that long.
-const USUAL_TICKS: usize = 15;
-/// A window that makes a queue shows that within this many ticks. A queue that lasts as long without it is not the floor's.
-const PROOF_TICKS: usize = 10;
-/// The pacer keeps a queue this short on purpose.
-const HARMLESS_RISE_SECONDS: f64 = 0.002;
-/// A rise may be jitter up to this share of the way from the quickest answer to the mean. More would hide real queues.
-const JITTER_SHARE: f64 = 0.75;
-/// From this many times the idle latency on, the path is *far*: the pacer's window is much too small for it.
-const FAR: f64 = 4.5;
-/// The window's growth in a tick. Near the idle latency the array may well be full, and a queue must be noticed while it is short.
-const RAMP: f64 = 1.2;
-const FAR_RAMP: f64 = 1.5;
-/// What a queue leaves of a window that had worked for a second, and of one that had not.
-const LEFT_OF_PROVEN: f64 = 0.9;
-const LEFT_OF_UNPROVEN: f64 = 0.5;
-/// Less growth than this is not blamed for a queue.
-const BLAMED_GROWTH: f64 = 1.5;
-/// A window that has worked for a second shows that the array has room, if it is this share of the need, or this many times the pacer's.
-const ROOMY_SHARE_OF_NEED: f64 = 0.8;
-const ROOMY_TIMES_PACER: f64 = 3.0;
-/// A round goes on after a queue only if this many times the pacer's window had worked for a second.
-const KEPT_TIMES_PACER: f64 = 4.0;
-const FIRST_WAIT_SECONDS: f64 = 0.3;
-const WAIT_GROWTH: f64 = 3.0;
-const LONGEST_WAIT_SECONDS: f64 = 30.0;
-/// A wait is forgotten once it has been over for its own length and this.
-const FORGET_WAIT_SECONDS: f64 = 10.0;
+/// The slowdown that the floor aims at on a long path, which doubles the latency. A rest must undo much more than that.
+const TOLERATED_SLOWDOWN: f64 = 0.7;
+/// The aim falls to nothing as the path nears this many times the idle latency, since the pacer is right there.
+const NEAR: f64 = 0.7;
+/// The same while buffers fill. The array is then probably full, and the pacer keeps a queue of its own.
+const NEAR_IF_PRESSED: f64 = 1.6;
+/// So that a standstill counts for no more than a long queue.
+const GREATEST_SLOWDOWN: f64 = 1.2;
+/// The window's logarithm moves by this part of the error in a tick. With more, jitter would make queues.
+const GAIN: f64 = 0.08;
+/// How far a host moves toward the others' share in a tick.
+const PULL: f64 = 0.5;
+/// What a tick leaves of the pooled answers' weight.
+const KEPT_WEIGHT: f64 = 0.5;
+/// Answers that weigh no more than this have only half of their say.
+const FAINT_WEIGHT: f64 = 0.3;
+/// A large floor shrinks quickly above this latency. No rest drains a longer queue, and requests would soon be sent twice.
+const LONGEST_SECONDS: f64 = 0.5;
+/// Other hosts' figures beyond these make no sense.
+const MOST_ANSWERS: f64 = 1e6;
+const LEAST_SHARE: f64 = -30.0;
 
 /// What the pacer knows.
 #[derive(Clone, Copy)]
@@ -58,162 +46,136 @@ pub(crate) struct Pace {
     pub idle_seconds: Option<f64>,
     /// Without the floor.
     pub window: f64,
-    /// Its buffers fill, or it has been late for long. Otherwise it needs little, and may still log in time.
-    pub is_swamped: bool,
-    /// Many guests fill them.
-    pub is_crowded: bool,
+    /// What any array bears from each host, however slowly it answers.
+    pub bearable_window: f64,
+    /// Its buffers fill.
+    pub is_pressed: bool,
     pub time_of_day: Duration,
 }
 
-/// This host's latencies in one tick.
 #[derive(Clone, Copy, Default)]
-struct Latencies {
-    quickest_seconds: f64,
-    mean_seconds: f64,
+struct Mean {
+    sum: f64,
+    weight: f64,
 }
 
-/// All windows are in ops.
+impl Mean {
+    fn add(&mut self, value: f64, weight: f64) {
+        (self.sum, self.weight) = (self.sum + value * weight, self.weight + weight);
+    }
+
+    fn get(self) -> Option<f64> {
+        (self.weight > 0.0).then(|| self.sum / self.weight)
+    }
+}
+
+/// Windows are in ops. Latencies, slowdowns and shares are logarithms.
 #[derive(Default)]
 pub(crate) struct Floor {
+    /// It outlasts the batch that it was for.
     allowed: f64,
-    needed: f64,
-    /// What was allowed in the last ticks in which the floor was above the pacer, since the last queue. The oldest first.
-    tried: VecDeque<f64>,
-    queue: Option<Queue>,
-    /// The last wait before growing, and how long ago it began.
-    wait_seconds: f64,
-    waited_seconds: f64,
-    rounds: Rounds,
-    quickest_seconds: Option<f64>,
-    /// The newest first. A tick without answers repeats the one before.
-    latencies: VecDeque<Latencies>,
-    rises: Rises,
+    /// None while no batch is due.
+    share: Option<f64>,
+    rests: Rests,
+    /// The last rest in which this host had answers, and their latency.
+    rested: (u128, Mean),
+    /// Of the answers that this host and others have lately had.
+    slowdown: Mean,
+    news: News,
 }
 
-struct Queue {
-    ticks: usize,
-    usual_seconds: f64,
-    greatest_rise_seconds: f64,
+/// Since the last tick.
+#[derive(Default)]
+struct News {
+    own_slowdown: Mean,
+    others_slowdown: Mean,
+    others: u32,
+    others_share: Mean,
 }
 
 impl Floor {
     pub fn window(&self) -> f64 {
-        if self.queue.is_some() { 0.0 } else { self.allowed.min(self.needed) }
+        self.share.map_or(0.0, |_| self.allowed)
+    }
+
+    /// The gap after requests that would take these seconds one after another. None while the floor is off.
+    pub fn gap(&self, time_of_day: Duration, seconds: f64) -> Option<Duration> {
+        self.share?;
+        Duration::try_from_secs_f64(self.rests.stretch(time_of_day, seconds / self.allowed)).ok()
     }
 
     /// What other hosts should [`hear`](Self::hear).
-    pub fn to_tell(&self) -> Rises {
-        self.rises
-    }
-
-    pub fn hear(&mut self, other: Rises) {
-        for (own, other) in self.rises.0.iter_mut().zip(other.0) {
-            *own = own.iter().copied().chain(other).reduce(f32::min);
+    pub fn to_tell(&self, time_of_day: Duration) -> FloorNews {
+        FloorNews {
+            slowdown: self.slowdown.get().map(|slowdown| slowdown as f32),
+            answers: Some(self.slowdown.weight as f32),
+            share: self.share.map(|share| share as f32),
+            clock_millis: Some(self.rests.clock_millis(time_of_day).to_le_bytes()),
         }
     }
 
-    /// A write has succeeded after this long.
-    pub fn learn(&mut self, seconds: f64) {
-        self.quickest_seconds = Some(self.quickest_seconds.map_or(seconds, |quickest| quickest.min(seconds)));
+    pub fn hear(&mut self, time_of_day: Duration, other: FloorNews) {
+        let within = |figure: Option<f32>, least, most| figure.map(f64::from).filter(|it| (least..=most).contains(it));
+        self.news.others += 1;
+        let slowdown = within(other.slowdown, -2.0 * GREATEST_SLOWDOWN, 2.0 * GREATEST_SLOWDOWN);
+        if let Some((slowdown, answers)) = slowdown.zip(within(other.answers, 0.0, MOST_ANSWERS)) {
+            self.news.others_slowdown.add(slowdown, answers);
+        }
+        if let Some(share) = within(other.share, LEAST_SHARE, 0.0) {
+            self.news.others_share.add(share, 1.0);
+        }
+        if let Some(millis) = other.clock_millis {
+            self.rests.hear(time_of_day, u32::from_le_bytes(millis));
+        }
+    }
+
+    /// A write that was sent at this time of day has succeeded after this long.
+    pub fn learn(&mut self, sent_at: Duration, seconds: f64) {
+        match (self.rests.phase(sent_at), self.rested.1.get()) {
+            ((rest, Phase::Rested), _) => {
+                if rest > self.rested.0 {
+                    self.rested = (rest, Mean::default());
+                }
+                self.rested.1.add(seconds.ln(), 1.0);
+            }
+            ((rest, Phase::Working), Some(rested)) if rest <= self.rested.0 => {
+                self.news.own_slowdown.add((seconds.ln() - rested).clamp(-GREATEST_SLOWDOWN, GREATEST_SLOWDOWN), 1.0);
+            }
+            _ => {}
+        }
     }
 
     pub fn tick(&mut self, pace: Pace, greatest_window: f64) {
-        let usual = self.measure(pace.mean_seconds);
-        let harmless = HARMLESS_RISE_SECONDS + JITTER_SHARE * (usual.mean_seconds - usual.quickest_seconds).max(0.0);
-        let [newest, earlier @ ..] = self.rises.0.map(|rise| rise.map(|rise| f64::from(rise) > harmless));
-        self.needed = pace.needed_ops_per_second * pace.mean_seconds;
-        // Other hosts have yet to tell of the newest tick. A gap in the others means too few answers to judge by.
-        if newest != Some(false) && earlier.iter().all(|is_high| *is_high == Some(true)) {
-            let new = Queue { ticks: 0, usual_seconds: usual.mean_seconds, greatest_rise_seconds: 0.0 };
-            let (queue, rises) = (self.queue.get_or_insert(new), self.rises.0[1..].iter().flatten());
-            queue.greatest_rise_seconds = rises.copied().map(f64::from).fold(queue.greatest_rise_seconds, f64::max);
-            queue.ticks += 1;
-            return;
-        }
-        if let Some(queue) = self.queue.take() {
-            self.learn_from(&queue, pace);
-            self.tried.clear();
-        }
-        self.waited_seconds += TICK.as_secs_f64();
-        if self.waited_seconds > 2.0 * self.wait_seconds + FORGET_WAIT_SECONDS {
-            self.wait_seconds = 0.0;
-        }
-        let is_far = pace.idle_seconds.is_some_and(|idle| usual.mean_seconds > FAR * idle);
-        let is_queue_in_sight = !is_far && [newest, earlier[0]].into_iter().flatten().min() == Some(true);
-        let present = self.allowed.max(pace.window);
-        self.rounds.tick(pace.time_of_day, usual.mean_seconds, self.allowed > pace.window);
-        let may_grow = match self.is_cautious(pace) {
-            true if self.rounds.has_slowed_array(usual.mean_seconds) => return self.end_round(pace),
-            true => self.rounds.may_grow(pace.time_of_day, pace.mean_seconds),
-            false => self.waited_seconds >= self.wait_seconds,
+        self.rests.set_latency(pace.time_of_day, pace.mean_seconds);
+        let news = take(&mut self.news);
+        let (kept, before) = (KEPT_WEIGHT / f64::from(1 + news.others), self.slowdown);
+        self.slowdown = Mean {
+            sum: news.own_slowdown.sum + kept * (before.sum + news.others_slowdown.sum),
+            weight: news.own_slowdown.weight + kept * (before.weight + news.others_slowdown.weight),
         };
-        if present < self.needed && may_grow && !is_queue_in_sight {
-            self.rounds.note_growth(usual.mean_seconds);
-            self.allowed = (present * if is_far { FAR_RAMP } else { RAMP }).min(self.needed).min(greatest_window);
-        }
-        if self.window() > pace.window {
-            let is_roomy =
-                |proven: f64| proven >= (ROOMY_SHARE_OF_NEED * self.needed).min(ROOMY_TIMES_PACER * pace.window);
-            if self.tried.len() == PROOF_TICKS && self.tried.pop_front().is_some_and(is_roomy) {
-                self.wait_seconds = 0.0;
-            }
-            self.tried.push_back(self.allowed);
-        }
-    }
-
-    fn learn_from(&mut self, queue: &Queue, pace: Pace) {
-        if queue.ticks >= PROOF_TICKS {
-            self.waited_seconds = self.wait_seconds;
-            return;
-        }
-        let (Some(&oldest), Some(&newest)) = (self.tried.front(), self.tried.back()) else { return };
-        let proven = (self.tried.len() == PROOF_TICKS).then_some(oldest);
-        if self.is_cautious(pace) {
-            match proven.filter(|proven| *proven > KEPT_TIMES_PACER * pace.window) {
-                Some(proven) => self.allowed = LEFT_OF_PROVEN * proven,
-                None => self.end_round(pace),
-            }
-            return;
-        }
-        let slowdown = 1.0 + queue.greatest_rise_seconds / queue.usual_seconds;
-        // A full array slows down as much as the windows have grown. This was jitter.
-        if slowdown < 2.0 && newest / slowdown > 2.0 * pace.window {
-            self.allowed = (newest / slowdown).max(proven.unwrap_or(0.0));
-            return;
-        }
-        self.allowed = oldest * if proven.is_some() { LEFT_OF_PROVEN } else { LEFT_OF_UNPROVEN };
-        if proven.is_none_or(|proven| newest > BLAMED_GROWTH * proven) {
-            let before = if pace.is_swamped { self.wait_seconds } else { 0.0 };
-            self.wait_seconds = (WAIT_GROWTH * before + FIRST_WAIT_SECONDS).min(LONGEST_WAIT_SECONDS);
-            self.waited_seconds = 0.0;
-        }
-    }
-
-    fn is_cautious(&self, pace: Pace) -> bool {
-        pace.is_crowded || self.rounds.has_failed_lately()
-    }
-
-    fn end_round(&mut self, pace: Pace) {
-        self.rounds.fail(pace.time_of_day);
-        self.allowed = 0.0;
-        self.tried.clear();
-    }
-
-    /// Notes this tick's rise, and gives the usual latencies.
-    fn measure(&mut self, mean_seconds: f64) -> Latencies {
-        let newest = self.quickest_seconds.take().map(|quickest_seconds| Latencies { quickest_seconds, mean_seconds });
-        if let Some(latencies) = newest.or(self.latencies.front().copied()) {
-            self.latencies.push_front(latencies);
-            self.latencies.truncate(USUAL_TICKS);
-        }
-        let lowest = self.latencies.iter().copied().reduce(|one, other| Latencies {
-            quickest_seconds: one.quickest_seconds.min(other.quickest_seconds),
-            mean_seconds: one.mean_seconds.min(other.mean_seconds),
+        let needed = pace.needed_ops_per_second * pace.mean_seconds;
+        self.share = (needed > 0.0).then(|| {
+            let present = self.allowed.max(pace.window);
+            let lag = news.others_share.get().map_or(0.0, |others| others - (present / needed).ln());
+            self.allowed = (present * (PULL * lag + GAIN * self.error(pace)).exp()).min(needed).min(greatest_window);
+            (self.allowed / needed).ln()
         });
-        let usual = lowest.unwrap_or_default();
-        self.rises.0.rotate_right(1);
-        self.rises.0[0] = newest.map(|newest| (newest.quickest_seconds - usual.quickest_seconds) as f32);
-        usual
+    }
+
+    /// Above zero, the array has room.
+    fn error(&self, pace: Pace) -> f64 {
+        let seconds = self.rested.1.get().map_or(pace.mean_seconds, f64::exp).min(pace.mean_seconds);
+        let near = if pace.is_pressed { NEAR_IF_PRESSED } else { NEAR };
+        let tolerated = (1.0 - near * pace.idle_seconds.unwrap_or(seconds) / seconds).clamp(0.0, TOLERATED_SLOWDOWN);
+        let slowdown = self.slowdown.sum / (self.slowdown.weight + FAINT_WEIGHT);
+        // The answers of a rest show no slowdown, however full the array is. The others make up for them.
+        let sent_at = pace.time_of_day.saturating_sub(Duration::from_secs_f64(pace.mean_seconds));
+        let is_working = self.rests.phase(sent_at).1 == Phase::Working;
+        let error = if is_working { (tolerated - slowdown) / self.rests.working_part() } else { 0.0 };
+        if self.allowed <= pace.bearable_window {
+            return error;
+        }
+        error.min(3.0 * (LONGEST_SECONDS / pace.mean_seconds).ln())
     }
 }
 
