@@ -3187,6 +3187,36 @@ def stale_owner(rig):
 
 
 @episode(ANY)
+def stale_source(rig):
+    """The same in a migration, whose handover is quicker than a forced attach. So the source's lease still runs when it is cut off."""
+    lab, draw = rig.lab, rig.draw
+    rig.up()
+    rig.usual_disks(pause=0.1)
+    rig.boot(0)
+    rig.stop_guests(["clone", "blank"])
+    rig.put_on_trial(P.ONLY_TIME)
+    for block, disk in enumerate(["clone", "blank"] * 3):
+        victim, other = draw.sample(lab.hosts, 2)
+        with rig.client(disk, victim) as old, rig.client(disk, victim, is_writer=False) as onlooker:
+            old.must_write([P.RECOVERS], block)
+            old.expect_revocation()
+            token = rig.row(disk)["attachments"][0]["token"]
+            with rig.client(disk, other, incoming=True) as new, concurrent.futures.ThreadPoolExecutor(1) as operator:
+                old.read(block)
+                onlooker.read(block)
+                with lab.cut(victim):
+                    handover = operator.submit(rig.must_run, [P.FAILOVER], "disk", "handover", disk, token)
+                    new.must_write([P.FAILOVER], block)
+                    old.read(block, limit=0)
+                    onlooker.read(block, limit=0.3)
+                handover.result()
+            old.must_be_refused(block)
+        rig.settle()
+    rig.start_guests()
+    rig.finish()
+
+
+@episode(ANY)
 def racks(rig):
     """Six hosts stand in three racks. Twice a whole rack loses power, which is one crash for each disk. Then every host gets SIGTERM at once."""
     lab = rig.lab

@@ -319,10 +319,10 @@ class Rig:
         self.must_run([P.RECOVERS], "disk", "detach", disk, attachment.token)
 
     @contextlib.contextmanager
-    def client(self, disk, host, is_writer=True):
+    def client(self, disk, host, is_writer=True, incoming=False):
         """One that an episode steers. It leaves its attachment behind."""
         socket = self.lab.sockets[host]
-        opening = self.manager.connect(self.attach(disk, host), socket) if is_writer else wire.Connection.open(socket, disk)
+        opening = self.manager.connect(self.attach(disk, host, incoming), socket) if is_writer else wire.Connection.open(socket, disk)
         connection = self.call(asyncio.wait_for(opening, 60))
         yield Client(self, disk, host, connection)
         self._loop.call_soon_threadsafe(connection.close)
