@@ -52,7 +52,10 @@ pub struct Totals {
 impl Totals {
     pub(crate) fn of(status: &HostStatus) -> Totals {
         let (pool, log) = (&status.host.pool, &status.host.log);
-        let can_drain = status.array == ArrayHealth { room: status.array.room, ..ArrayHealth::default() }
+        let ArrayHealth { array, volumes, folders, room: _, inodes: _ } = &status.array;
+        let can_drain = array.is_none()
+            && volumes.is_empty()
+            && folders.is_empty()
             && status.host.disks.iter().all(|disk| disk.trouble.is_none());
         let owned = || status.host.disks.iter().flat_map(|disk| &disk.logs).filter(|log| log.role == Role::Owner);
         let dirty_bytes = owned().map(|log| log.unlogged_bytes).sum();
