@@ -72,6 +72,16 @@ If the daemon dies between receiving a message and noting it, or between clearin
 
 **Tests.** `vhost/src/tests/migration.rs` puts a pass and the device's end at each step of three reads. Three scripts compare all memory of a real source and destination. They have run only under QEMU 7.2.
 
+### A second tester's tries
+
+Under QEMU 7.2.22, the destination's memory was whole and no standby stayed after each of these: two cancelled migrations and a third with a crash, two disks, an orderly restart, SIGTERM to daemon and standby, a killed destination and another try, and a replaced program file.
+A killed source and a pause each ended the standby. A growth is refused while a disk has an incoming attachment.
+
+**QEMU 7.2 starts the rings at a reconnect even if the VM is stopped,** if it had noticed the hang-up while the VM ran. The daemon can't tell, and serves the open requests.
+
+- After a migration has ended, that changes only the source's memory. It first looked like a stale destination: a status byte and the used index differed. The destination repeats the request after the handover. That source has a standby until its QEMU ends.
+- Before the end, QEMU sends the index that it had noted at the hang-up, which now lags. The destination says `last_avail_idx 0xa1b - used_idx 0xa1c` and ends, and the source can go on. `pause-before-switchover` gives the same. This is a known issue.
+
 ## A reconnect that QEMU misses
 
 If its connection ends while the rings are stopped, QEMU 7.2 connects again but tells its device nothing, then or ever after. At the next start it sent only the regions of memory that were new to it, so the daemon had none, and the guest hung for good.
