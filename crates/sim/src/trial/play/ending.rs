@@ -218,18 +218,26 @@ impl World {
             self.check_home(subject, &self.subjects[subject].history.floor(self.now))?;
             self.check_space(subject)?;
         }
-        let is_idle = |world: &World| {
-            let mut stats = world.nodes.iter().flat_map(|node| &node.process).map(|process| process.host.status().log);
-            stats.all(|stats| {
-                stats.dirty_bytes + stats.mirrored_bytes + stats.inherited_bytes + stats.pinned_bytes + stats.tasks == 0
-            })
-        };
         if self.dice.percent(30) {
-            self.mend_indexes();
-            self.wait_until(90, "hosts to let go", is_idle, |_| {})
-                .or_else(|stuck| Verdict::Unbounded.because(stuck.detail))?;
+            self.wait_for_hosts_to_let_go().or_else(|stuck| Verdict::Unbounded.because(stuck.detail))?;
         }
         Ok(())
+    }
+
+    /// A read of an index that still hangs may keep its task, and nothing else.
+    fn wait_for_hosts_to_let_go(&mut self) -> Checked {
+        let is_idle = |world: &World, may_have_tasks: bool| {
+            let mut stats = world.nodes.iter().flat_map(|node| &node.process).map(|process| process.host.status().log);
+            stats.all(|stats| {
+                stats.dirty_bytes + stats.mirrored_bytes + stats.inherited_bytes + stats.pinned_bytes == 0
+                    && (may_have_tasks || stats.tasks == 0)
+            })
+        };
+        let (seconds, began) = (90, self.now);
+        self.wait_until(seconds, "hosts to let go", |world| is_idle(world, true), |_| {})?;
+        self.mend_indexes();
+        let left = seconds.saturating_sub(self.now.since(began).as_secs());
+        self.wait_until(left, "hosts to end their tasks", |world| is_idle(world, false), |_| {})
     }
 
     pub fn describe(&self) -> String {
