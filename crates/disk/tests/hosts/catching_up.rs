@@ -41,3 +41,23 @@ fn hosts_catch_up_within_seconds_if_a_slow_array_comes_back_behind_a_longer_path
     assert!(late < Duration::from_secs(38), "they miss the next round too");
     assert!(late < Duration::from_secs(10), "they stay late for {late:?}");
 }
+
+#[test]
+fn a_longer_path_of_one_host_makes_no_host_late() {
+    for (hosts, delay) in [(4, 20), (4, 250), (8, 250)] {
+        let mut rig = Rig::new(hosts, 256 << 20, 2000);
+        let disks = [(); 32].map(|()| rig.create());
+        let guests = Vec::from_iter(disks.iter().enumerate().map(|(n, disk)| rig.attach(n % hosts, *disk)));
+        let mut worst = vec![Duration::ZERO; hosts];
+        for step in 0..240 {
+            rig.path_delays.extend((step == 60).then_some((0, Duration::from_millis(delay))));
+            guests.iter().for_each(|guest| _ = rig.submit(*guest, write_of(step * 16, 16)));
+            rig.run_millis(333);
+            for (n, disk) in disks.iter().enumerate() {
+                let age = rig.status(n % hosts, *disk).unlogged().map(|log| log.oldest_unlogged);
+                worst[n % hosts] = worst[n % hosts].max(age.unwrap_or_default());
+            }
+        }
+        assert!(worst.iter().all(|age| *age < Duration::from_secs(10)), "{delay} ms: {worst:?}");
+    }
+}
