@@ -1,5 +1,7 @@
 # A floor that backs off
 
+[A later page](one-floor-for-all-hosts.md) replaces this rule.
+
 ## Problem
 
 With [the fix for an array that stands still](the-floor-on-a-full-array.md), `workday --spread 40s` waited 1.14 times as long as at 413b4366, on real processes.

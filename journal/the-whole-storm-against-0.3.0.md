@@ -126,7 +126,7 @@ The oldest write reached **217 s.** All was logged at 532 s, which is 5 s after 
 - **A full link is used badly.** In the cap's second minute, 70% of what the array received counted as logged, against 95% before. 93 of the 118 hosts began 214 detours, and 123 connections to the array timed out.
   We suppose that the rest is writes sent twice, by hedges and after time-outs, but have not traced it.
 - **Some hosts starved while others caught up.** From 340 to 480 s the worst one logged almost nothing, and held up to 585 MB. Its pacer allowed it no ops in seven of eight samples. The next two were much the same.
-  All three had lost a connection to the array, and taken detours. We have not found the cause, and no test shows it yet.
+  All three had lost a connection to the array, and taken detours. [A later page](one-floor-for-all-hosts.md) has the cause.
 - **Guests hardly noticed once they ran.** Of the 1,010 desktops that powered on from 218 s, 40 stalled for over 3 s, and 38 of those while attaching and opening. The longest took 10.4 s.
 - **No disks went round.** There were 5,349 takeovers, or 2.7 a disk, against 2.6 with no fault. No membership expired.
 

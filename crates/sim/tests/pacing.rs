@@ -145,3 +145,14 @@ fn a_tenfold_burst_is_taken_in_full_while_the_backlog_has_room() {
         assert!(figures.longest_write_seconds < 0.05, "the longest write misses the aim: {figures:?}");
     }
 }
+
+/// From 21 to 41 s the array takes less than the writers and readers need.
+#[test]
+fn all_hosts_fall_behind_and_catch_up_together_if_the_array_is_too_slow_for_a_while() {
+    let load = "--write-blocks 16 --array-iops 2000 --offered-percent 30 --later-iops 600 --later-seconds 20";
+    for site in ["--hosts 60 --writers 120 --path jittery", "--hosts 24 --writers 96 --memory-mib 256 --path longer"] {
+        let figures = burst(&format!("{load} {site}"));
+        assert!(figures.worst_unlogged_seconds < 1.3 * figures.usual_unlogged_seconds, "{site}: {figures:?}");
+        assert!(figures.late_until_seconds < 53.0, "{site}: {figures:?}");
+    }
+}
