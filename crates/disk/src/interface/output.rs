@@ -96,6 +96,8 @@ pub enum Output {
     },
     /// For the pool: clean blocks that may be asked for again.
     Keep(Vec<Block>),
+    /// The same, for blocks that must not take the place of any that have been used.
+    KeepIfRoom(Vec<Block>),
     /// For the pool: clean blocks that their disk has no more use for.
     Overwritten(Vec<Fingerprint>),
     /// Answers the command with this tag.

@@ -86,11 +86,19 @@ impl<'a> Loading<'a> {
         }
         boots::load_from_pack(self.disk, self.lacking.iter().filter_map(|it| it.content.fingerprint())).await;
         self.take_from_memory();
+        if reason == Reason::GuestWaits && self.lacks_write_of_this_epoch() {
+            self.disk.missed_own_write_at.set(Some(self.disk.io.now()));
+        }
         if reason == Reason::GuestWaits || self.disk.loads.borrow().has_room_for_guesses() {
             self.take_from_array(reason).await;
         }
         self.note_wait(reason, Cause::Array, before);
         self.loaded
+    }
+
+    fn lacks_write_of_this_epoch(&self) -> bool {
+        let Some(epoch) = self.disk.state().serving().map(|owner| owner.head.epoch) else { return false };
+        self.lacking.iter().any(|it| it.content.fingerprint().is_some() && !it.content.may_be_from_before(epoch))
     }
 
     /// Gives the cause the blocks that have come since it had `before`. Returns how many it has now.

@@ -187,3 +187,29 @@ fn a_reset_leaves_no_pack() {
     rig.command(0, disk, reset).unwrap();
     rig.run_until(|rig| packs(rig, disk).is_empty().then_some(()));
 }
+
+#[test]
+fn floods_go_to_the_pool_only_while_guests_come_back_for_their_writes() {
+    let mut rig = Rig::new(2, 16 << 20, 200);
+    rig.keeps_blocks = true;
+    let disks = [(); 2].map(|()| rig.create());
+    let [first, second] = disks.map(|disk| rig.attach(0, disk));
+    let flood = |rig: &mut Rig, client: Client, start: u64| {
+        (start..start + BLOCKS).step_by(16).for_each(|addr| _ = rig.write(client, addr, 16));
+        rig.run(10);
+    };
+    let ops_to_read = |rig: &mut Rig, client: Client, start: u64| {
+        let before = rig.array.ops();
+        rig.assert_written(client, start + BLOCKS / 4, BLOCKS / 8);
+        rig.array.ops() - before
+    };
+    flood(&mut rig, first, 0);
+    assert!(rig.in_pool.is_empty() && ops_to_read(&mut rig, first, 0) > 0);
+    flood(&mut rig, second, BLOCKS);
+    assert_eq!(ops_to_read(&mut rig, second, BLOCKS), 0);
+
+    rig.run(60);
+    rig.in_pool.clear();
+    flood(&mut rig, second, 2 * BLOCKS);
+    assert!(rig.in_pool.is_empty());
+}

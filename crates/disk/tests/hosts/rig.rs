@@ -280,7 +280,14 @@ impl Rig {
             Output::Keep(blocks) if self.keeps_blocks => {
                 blocks.iter().for_each(|block| _ = self.stores[host].insert(block, Role::Cached));
             }
-            Output::Keep(_) | Output::Overwritten(_) | Output::CancelRead { .. } | Output::CancelImageRead { .. } => {}
+            Output::KeepIfRoom(blocks) if self.keeps_blocks => {
+                self.in_pool.extend(blocks.into_iter().map(|block| (block.fingerprint(), block)));
+            }
+            Output::Keep(_)
+            | Output::KeepIfRoom(_)
+            | Output::Overwritten(_)
+            | Output::CancelRead { .. }
+            | Output::CancelImageRead { .. } => {}
             Output::ReadForPool { result, .. } => self.pool_reads.push(result),
             Output::ReadImage { .. } | Output::SurveyImage { .. } | Output::ImageHit { .. } => {
                 unreachable!("these disks are no clones")

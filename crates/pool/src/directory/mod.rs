@@ -73,7 +73,7 @@ impl Directory {
         self.claim(io, members, blocks, Store::insert);
     }
 
-    /// Like `keep`, for an image's blocks from the array. Those that no reader then takes count as prefetched.
+    /// Like `keep`, for blocks that nobody may want. Those that no reader then takes count as prefetched.
     pub fn keep_loaded(&mut self, io: &mut Io, members: &Members, blocks: &[Block]) {
         self.claim(io, members, blocks, Store::insert_prefetched);
     }

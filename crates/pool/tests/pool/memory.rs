@@ -38,6 +38,20 @@ fn neither_a_scan_nor_a_flood_of_writes_nor_pins_push_out_the_boot_set() {
 }
 
 #[test]
+fn blocks_that_are_kept_if_there_is_room_push_out_none_that_was_read_once() {
+    let mut cluster = Cluster::new(4, 4096);
+    cluster.read(0, 0, 0..6144);
+    cluster.bed.run_for(SECOND);
+    for start in (0..32_768).step_by(64) {
+        cluster.bed.call(start as usize / 64 % 4, |pool, now| pool.keep_if_room(now, own_blocks(start..start + 64)));
+        cluster.bed.run_for(SECOND / 100);
+    }
+    let is_held = |block: &Block| cluster.bed.hosts.iter().any(|host| host.store.peek(&block.fingerprint()).is_some());
+    assert!(own_blocks(28_672..32_768).iter().all(is_held));
+    assert_eq!(cluster.array_blocks_below(|_| 6144, |cluster| cluster.read(1, 0, 0..6144)), 0);
+}
+
+#[test]
 fn reads_work_with_next_to_no_memory() {
     for memory_blocks in [0, 1, 30] {
         let mut cluster = Cluster::new(3, memory_blocks);
