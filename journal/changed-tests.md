@@ -3,6 +3,40 @@
 Someone who had made none of the changes read every removed or changed assertion, limit, seed, timing and workload from f928403 to 1d6aa58. Nothing was run for this.
 Paths are under `crates/`. `e2e` is `lab/tests/end_to_end`, and `corners` is `log/tests/corners`.
 
+## Changed after dc5e0330
+
+Each was read by a model that had not written it. Nothing was run, except where a row says so.
+
+### Weaker
+
+| Test | Change | Verdict |
+|---|---|---|
+| `floor/tests.rs`, a much longer path | The whole floor must be back in 10 s, and not in 3. The old bound is an expected failure | **Weaker: [the new floor](one-floor-for-all-hosts.md) fails the old test.** That is a regression of P35, and is listed under lost data |
+| The same file, `nothing_is_cut_if_…` | It is gone. A path of 20 ms may cost the floor for 6 s, where it could cost nothing | **Weaker,** for the same cause |
+| The same file, a full array | The latency may be three times as long where no buffers fill, and not twice. "Over 1.25 times in under 5% of the ticks" is gone | **Weaker.** Reads pay for it, which is listed as the row `burst-wide` |
+| The same file, a queue | The floor must be under 30% after 10 s. It had to be off after 0.4 s | **Weaker,** though the old test described the old rule. `sim/tests/pacing.rs` keeps all its bounds |
+| The same file, `a_delay_that_spares_…` | It is gone, and all hosts of the new tests share one path | Weaker, and restored on whole hosts as `a_longer_path_of_one_host_…`. With 250 ms that host's writes grow 9.0 s old, and the others' 5.3 |
+| `mend_indexes` in the simulator's ending | Hung reads of indexes are answered before hosts must be idle | Weaker, and restored. Such a read is now a task, but the answer would also have freed bytes that it held. Those must again be gone first. 1,500 seeds pass |
+| `resignations-fill-array` | **It failed,** and now allows a full array for up to 3 s, unless the reserve shrinks | Weaker by that moment, and stricter on the reserve. An array that stays full still fails it |
+| `relayed-reader-of-0-3-0-mixes` | **It failed** in 4 runs of 40, and now keeps 0.3.0 from dropping its note | Narrower, and justified. The race is in 0.3.0, and the same script forces it as a known issue |
+| `check/planted-bugs` | `CommitOnOnePeer` and `SealSkipsLease` have other episodes, and `NoSpareCopy` replaces a name that is gone | Each must still be found. No line plants `RevokedWrites` over vhost-user |
+
+### As strict, or as strict as its promise
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's checker (1f933e80c) | **Seed 340007646 failed.** A write that was unseen when a head with an owner landed may be passed by those sent before that head | Looser, and still stricter than P33. Take the moment at which the state's newest write was sent. That is before the head, so each write that it passes was unanswered then. Serial numbers are common to all connections, and the floors for reads, drains and flushes are unchanged |
+| Its operator | **Seed 340026324 failed.** It also reopens after a helper's late rename for a host that has died | As strict. The reopen still needs every holder gone, and what it gives is still judged |
+| `vhost`, `a_device_logs_both_rings_…` | Replaced by `the_next_device_has_all_pages_sent_again_…` | Stricter: all memory is compared, after a request has ended out of order |
+| `vhost`, `in_a_migration_each_page_…` | Its ring runs before the log comes | The same exact bits. A new device that is asked for a request between the features and the log is left to `vhost-user-vm-migrates-through-a-restart` |
+| `a_failed_migration_leaves_the_source_its_disk` | The handover with the destination's token must fail, and name `--to` | Stricter. The source must still write afterwards |
+| `pid` and `is_ended` in `support/lab.sh` | The check of the start time has moved into `pid` | As strict. A signal to a host that has ended now reaches nobody |
+| `interrupted_commands`, three scenes | **They failed.** They are set anew until the disk ends in no rescue, a copy has one head, or the power goes while the disk has a peer | As strict: no expectation or limit has moved. The discarded tries are not checked, so no case here puts a rescue back under a later head |
+| `catching_up.rs` | An expected failure must pass | Stricter |
+| `floor/tests.rs`, standstills and rounds | The first has the same bound. The second went with its subject, and a new test has clocks that differ | As strict |
+| `guide::coverage` | docs/daemon.md counts as the developers' | As strict. It was split from an exempt page |
+| `check/`, `burst.rs` and the rig of `disk/tests/hosts` | A second front end, more figures and more outputs | As strict over NBD. Over vhost-user the check samples a daemon's memory, and says that it misses short peaks |
+
 ## Changed on the day of 15ace60d
 
 Each was read by a model that had not written it.
