@@ -85,8 +85,7 @@ pub enum FolderOp {
     /// Like `Create`, and then deletes the empty file `old`. While that is there, one rename does both. No host asks
     /// another for this: see [`FolderOp::for_any_release`].
     CreateFrom { folder: Folder, file: FileName, old: FileName },
-    /// Succeeds if the server has a disk's folder, and that has not been emptied. It is the cheapest request that a hung
-    /// folder leaves unanswered.
+    /// Succeeds if the server has the folder. It is the cheapest request that a hung folder leaves unanswered.
     Find { folder: Folder },
 }
 

@@ -138,9 +138,7 @@ impl Folders {
                 let names = place_of(*folder).if_there(Place::list)?;
                 Ok(FolderReply::Files(names.into_iter().filter(|name| names::is_valid(name)).map(Into::into).collect()))
             }
-            FolderOp::Find { folder } => {
-                place_of(*folder).inside(names::HEAD).if_there(|it| Attributes::at(it.path()).map(drop)).map(done)
-            }
+            FolderOp::Find { folder } => place_of(*folder).if_there(|it| Attributes::at(it.path()).map(drop)).map(done),
             FolderOp::Create { folder, file } => find(folder, file)?.create().map(done),
             FolderOp::CreateFrom { folder, file, old } => {
                 find(folder, file)?.create_from(&place_of(*folder).entry(old)?).map(done)
