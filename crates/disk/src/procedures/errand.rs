@@ -116,6 +116,7 @@ fn bytes_of(errand: &Errand) -> Option<usize> {
     use FolderOp::*;
     let length = |range: &Range<u64>| usize::try_from(range.end.checked_sub(range.start)?).ok().filter(|it| *it > 0);
     match errand {
+        Errand::ReadHome(volume, range) if range.end > volume.size_bytes.div_ceil(BLOCK_BYTES as u64) => None,
         Errand::ReadHome(_, range) => length(range)?.checked_mul(BLOCK_BYTES),
         Errand::Folder(Read { bytes, .. } | ReadBack { bytes, .. }) => length(bytes),
         Errand::Folder(Write { offset, payload, .. }) => Some(payload.iter().map(Payload::length).sum())
