@@ -86,3 +86,8 @@ On real processes, on a busy machine, `jitter-starves-logging` had an oldest wri
 - Hosts whose buffers fill, on a path of two or three times the idle latency, use only 80 to 90% of the array while they catch up.
 - **A full link still carries writes twice.** An early form of this rule ran on 120 real hosts, whose array's link stayed too narrow throughout. Every host logged, and the worst was 1.4 to 1.9 times as late as the median.
   But only 73 to 92% of what the link carried counted as logged, with 713 detours and 933 ended connections. The model loses no packets, and doesn't show that. That run couldn't show catching up either.
+
+## The heartbeat's bytes
+
+`FloorNews` took the place of `Rises`, with the same four optional words, so the pinned sample of a heartbeat was written anew. That bends the rule that the log's messages are only appended.
+No release had `Rises`. A build from before this change still decodes every heartbeat, but each side misreads the other's figures for the floor, which only steer the pace.
