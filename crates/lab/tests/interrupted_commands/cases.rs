@@ -56,8 +56,8 @@ pub const NOT_STOPPED: &[&str] = &[
     "proxmox call activate", "proxmox call start", "proxmox call deactivate", "proxmox watch", "proxmox retry",
     "proxmox call allocate", "proxmox call clone", "proxmox call template", "proxmox call free", "proxmox call resize",
     "proxmox call snapshot", "proxmox call revert", "proxmox call delete-snapshot", "proxmox deactivate",
-    // These are the daemon, which `make check` stops.
-    "host", "writer",
+    // These are the daemon and its helpers, which `make check` and the scripts of vhost-user stop.
+    "host", "writer", "standby",
 ];
 
 pub struct Case {
