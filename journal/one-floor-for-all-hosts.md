@@ -82,6 +82,7 @@ On real processes, on a busy machine, `jitter-starves-logging` had an oldest wri
 - **A path that suddenly becomes much longer passes for a queue until the next rest,** and the floor then has far to grow. From 5 to 250 ms that takes 4 to 9 s, where it took 3.
   In the small program, writes grew 10.7 s old behind 200 ms. With a path of 25 to 95 ms and the array 70% busy they grew 11 to 13 s old, against 38 to 53 s before.
 - **On a full array the floor now keeps a short queue all the time,** where it made one now and then. That is what the reads of `burst-wide` pay.
+  At 422350e9 their p99 was 541 ms with the scoreboard's seed, and 86, 43 and 112 ms with seeds 2 to 4, against 24 ms for 0.3.0. The oldest write was 12 to 14 s old, against 21. The worst seed is not traced.
 - **An array that suddenly takes only ten ops a second from each host still gets a queue of 2 s at times.** Answers are then too rare to stop the growth. A mean that learns more from rare answers gave 1.3 s, and is untried in the model.
 - Hosts whose buffers fill, on a path of two or three times the idle latency, use only 80 to 90% of the array while they catch up.
 - **A full link still carries writes twice.** An early form of this rule ran on 120 real hosts, whose array's link stayed too narrow throughout. Every host logged, and the worst was 1.4 to 1.9 times as late as the median.
