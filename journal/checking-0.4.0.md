@@ -23,6 +23,8 @@ It leaves out QEMU's log of changed pages. So it could not have found the stale 
 | The same over vhost-user, seed 40277 | 120 | 1,190,248 | 1,498 | One failed, likewise. Rings were resumed with open requests 1,081 times |
 | `lost_path`, first version | 4 | | | All failed, by the product's fault |
 
+Both long runs left out `etcd_lost_after_killed_deletes` by a slip, and `large_disks`, which was played apart over NBD and held.
+
 **A host without its path did not read images.** Of 63 uncached reads on four hosts, 18 had no answer after 40 s. On a mount that fails, guests got `EIO`. Blank disks were not affected.
 [That is fixed](any-path-to-the-array.md). The episode is now `lost_path_of_clones`, and `lost_path` has blank disks.
 
