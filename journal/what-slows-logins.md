@@ -96,7 +96,21 @@ The floods take room from copies of images, so a tenth more crosses the links, i
 
 ## The result
 
-RESULT
+413b4366 and 5ea60b3c ran in turn on real processes, with seed 5. **The machine's neighbours spoilt three of the six runs.** Its cores were kept waiting, and the daemons lacked CPU.
+
+| In the order of the runs | 413b4366 | 5ea60b3c |
+|---|--:|--:|
+| Cores kept waiting, s | 9, 103, **1,159** | **934, 1,439**, 5 |
+| `login`, p99 wait, s | 37.3, 37.5, **69.8** | **70.8, 74.2**, 34.7 |
+| Its median wait, s | 25.9, 23.4, 49.0 | 46.5, 55.0, 22.2 |
+| Its array ops, thousands | 241, 239, 270 | 260, 262, 236 |
+| Its CPU for a request, µs | 191, 188, 231 | 268, 255, 248 |
+| `workday --spread 40s`, p99 wait, s | 4.56, 5.72, 4.98 | 3.87, 5.20, 4.44 |
+
+By the medians that is 1.89 for `login`, and 0.89 for `workday`. Like for like, `login` has 0.93 in the quiet runs and 1.04 in the starved ones, with a single run on one side each time.
+So the loss of a quarter seems gone, a gain is not shown, and **the target of 0.7 is missed.** The further CPU was there before floods were kept, and we have not traced it.
+
+At 5ea60b3c the model gives `login` 37.3 s with an oldest write of 25.5 s, and `workday` 6.73 s with 16.1 s. At dc5e0330 those writes were 28.8 and 20.8 s old.
 
 ## What is left
 
