@@ -5,7 +5,7 @@ and made-up records, and only one script upgraded a whole site of 0.3.0. A model
 
 ## Results
 
-| Check | At dc5e0330 | At a40b44b0 |
+| Check | At dc5e0330 | At 422350e9 |
 |---|---|---|
 | The scenes of `check/libvirt` | 21 of 21 | 21 of 21 |
 | A write's wait in 20 migrations, median and longest (limit 500 ms) | 336 and 437 ms | 284 and 325 ms |
@@ -55,10 +55,10 @@ Three containers of Debian 12 had real systemd and apt, and no checkout. They we
 |---|---|---|
 | `relayed-reader-of-0-3-0-mixes`, in 4 runs of 40: a wrong answer | 0.3.0 deletes its note of that reader if its sweep runs while it stops | **Open,** as `reader-that-0-3-0-forgot-mixes`. See [the notes of 0.3.0](pinned-names.md#the-notes-of-030) |
 | `jitter-starves-logging`: writes stayed unlogged for 56 and 31 s | The product. Its control had 8 s at the same load | [One floor for all hosts](one-floor-for-all-hosts.md) has fixed it: 7 s |
-| `resignations-fill-array`, in about every second run | The script. An owner without its path now logs and cleans, and a round of cleaning takes the last room for a moment | See below |
+| `resignations-fill-array`, in 2 runs of 3 | The script. An owner without its path now logs and cleans, and a round of cleaning takes the last room for a moment | See below |
 | An orderly stop warned that the writer process had ended | The product warned of every end, also one that it had asked for | Fixed, with `orderly-stop-warns-of-writer` |
-| `spare-copies-fill-array`, in 1 run of 12: a flush on a nearly full array took over 20 s | By reading, idle disks are asked for their slack only every 20 s, and a refused batch doesn't hurry that | **Open,** and in the known issues |
-| `long-upkeep-of-closed-disk-never-ends` once could not set its scene, at a40b44b0 | Unknown. Its disk was not closed 30 s after a drain, on an array that writes 0.6 MiB a second | **Open.** That part passed in 5 further tries, and the whole script in one |
+| `spare-copies-fill-array`, in 1 run of 13, with that debug build: a flush on a nearly full array took over 20 s | By reading, idle disks are asked for their slack only every 20 s, and a refused batch doesn't hurry that | **Open,** and in the known issues |
+| `long-upkeep-of-closed-disk-never-ends` once could not set its scene, at 422350e9 | Unknown. Its disk was not closed 30 s after a drain, on an array that writes 0.6 MiB a second | **Open.** That part passed in 5 further tries, and the whole script in one |
 
 **`resignations-fill-array`** failed if it ever saw less than 1 MiB free. The first guess was that the lost path's bug had come back. But with no fault at all, the least free room in three runs was 0.3, 1.1 and 1.2 MiB,
 and with the fault 0.3, 0.7 and 2.9 MiB. It lasted under half a second, and the reserve stayed whole. The script now fails if the array stays full for 3 s, or if the reserve loses a file, as both did in the bug.
