@@ -18,7 +18,7 @@ The racks' rows have half as many desktops, and fail four of the 16 hosts togeth
 | `rack-pause` | 12.80; 12.31; 12.56 | 3.47; 3.35; 3.21 | 1.31; 1.30; 1.33 | 0.89; 0.99; 1.07 |
 
 - **The slowest 1% hardly meet the fault.** These storms start cold, so the slowest desktops are the first, and two thirds of their wait is for the array. The fault comes two thirds into the storm.
-  So the ratios of 0.99, 0.99 and 1.01 show only that a fault makes nobody slower than a cold start does. On a second morning the same fault might miss the target. No scenario has that yet.
+  So the ratios of 0.99, 0.99 and 1.01 show only that a fault makes nobody slower than a cold start does. We have not compared second mornings, where the same fault might miss the target.
 - **The median shows the cost.** It is 1.13 times as long with one host killed, 2.8 times with a rack killed, and 3.3 times with a rack paused.
   All of the failed hosts' desktops boot again at once, on the hosts that are left. We have not split the median into those and the others.
 - **0.3.0 met the target too,** for one host. This is no gain of 0.4.0.

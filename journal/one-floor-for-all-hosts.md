@@ -87,6 +87,8 @@ On real processes, on a busy machine, `jitter-starves-logging` had an oldest wri
 - Hosts whose buffers fill, on a path of two or three times the idle latency, use only 80 to 90% of the array while they catch up.
 - **A full link still carries writes twice.** An early form of this rule ran on 120 real hosts, whose array's link stayed too narrow throughout. Every host logged, and the worst was 1.4 to 1.9 times as late as the median.
   But only 73 to 92% of what the link carried counted as logged, with 713 detours and 933 ended connections. The model loses no packets, and doesn't show that. That run couldn't show catching up either.
+- **The hosts that are furthest behind catch up no faster.** In [a second run](the-whole-storm-at-0.4.0.md#a-narrow-link), with the final rule and a quicker machine for the array, every host logged and the backlog fell while the storm went on.
+  There were 34 detours, and 94% of what the link then carried was logged. But the worst host stayed about 130 s late until the power-ons ended, while the median went from 89 to 62.
 
 ## The heartbeat's bytes
 

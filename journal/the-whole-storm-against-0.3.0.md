@@ -131,7 +131,7 @@ The oldest write reached **217 s.** All was logged at 532 s, which is 5 s after 
 - **No disks went round.** There were 5,349 takeovers, or 2.7 a disk, against 2.6 with no fault. No membership expired.
 
 Two things spoil this run a little. The ledgers' copies share the array's machine and its link, and took 0.2 cores there. And that machine's disk was nearly full of the earlier runs: 3.5 GB were free at 460 s, and 0.7 at the end.
-5213ff86, which [shortens the pacer's gaps after a slow array](a-floor-that-backs-off.md#after-a-slow-array), came after these runs. It is untested at this size.
+5213ff86, which [shortens the pacer's gaps after a slow array](a-floor-that-backs-off.md#after-a-slow-array), came after these runs. [Later runs](the-whole-storm-at-0.4.0.md) repeat these faults with a new floor.
 
 ## What went wrong in measuring
 
