@@ -108,7 +108,28 @@ The floods take room from copies of images, so a tenth more crosses the links, i
 | `workday --spread 40s`, p99 wait, s | 4.56, 5.72, 4.98 | 3.87, 5.20, 4.44 |
 
 By the medians that is 1.89 for `login`, and 0.89 for `workday`. Like for like, `login` has 0.93 in the quiet runs and 1.04 in the starved ones, with a single run on one side each time.
-So the loss of a quarter seems gone, a gain is not shown, and **the target of 0.7 is missed.** The further CPU was there before floods were kept, and we have not traced it.
+The further CPU was there before floods were kept, and we have not traced it.
+
+So we measured once more, with seed 6 and the programs of 422350e9, built at 93ee5ee3. Images' reads from the array take another way through that code, so we added `cold` and `morning-alike`.
+These are all six runs. Neighbours took far less, though not nothing. The cores' wait is for a run's three rows together.
+
+| In the order of the runs | 413b4366 | 422350e9 | Ratio of the medians |
+|---|--:|--:|--:|
+| Cores kept waiting, s | 27, 263, 82 | 43, 44, 177 | |
+| `login`, p99 wait, s | 42.87, 39.99, 44.30 | 42.34, 36.11, 37.73 | 0.88 |
+| Its median wait, s | 31.3, 26.9, 30.6 | 27.6, 25.8, 26.3 | 0.86 |
+| Its longest stall, s | 2.08, 1.85, 3.51 | 2.00, 1.79, 1.80 | 0.87 |
+| Its blocks moved between hosts, % of what was read | 111, 115, 111 | 134, 143, 141 | **1.27** |
+| Its CPU for a request, µs | 196, 209, 197 | 247, 252, 254 | **1.28** |
+| `cold`, p99 wait, s | 9.90, 10.25, 10.07 | 9.94, 9.95, 10.52 | 0.99 |
+| Its median wait, s | 9.70, 9.91, 9.77 | 9.76, 9.79, 10.26 | 1.00 |
+| Its CPU for a request, µs | 291, 313, 306 | 361, 362, 402 | **1.18** |
+| `morning-alike`, p99 wait, s | 2.505, 2.433, 2.810 | 1.366, 1.216, 1.503 | 0.55 |
+| Its median wait, s | 2.13, 2.17, 2.51 | 1.18, 1.07, 1.32 | 0.54 |
+| Its CPU for a request, µs | 165, 170, 192 | 109, 106, 113 | 0.64 |
+
+The loss of a quarter in `login` is gone. 422350e9 won each pair of runs, but the ranges overlap, so a gain is not certain. **The target of 0.7 is missed.**
+`cold` waits as long as it did. The further CPU shows in every run of `login` and `cold`, so it stays a known issue.
 
 At 5ea60b3c the model gives `login` 37.3 s with an oldest write of 25.5 s, and `workday` 6.73 s with 16.1 s. At dc5e0330 those writes were 28.8 and 20.8 s old.
 
