@@ -12,7 +12,7 @@ pub struct Release {
 }
 
 impl Release {
-    pub const OWN: Release = Release { level: 1, pool: 2 };
+    pub const OWN: Release = Release { level: 2, pool: 2 };
     /// That of 0.4.0, which is the first release that serves beside another.
     pub const FIRST_LEVEL: u32 = 1;
 
