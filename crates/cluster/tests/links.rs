@@ -245,3 +245,17 @@ async fn a_crowd_whose_handshakes_are_long_is_let_in() {
     }
     assert!(calls.join_all().await.iter().all(|(dialled, answered)| dialled.is_ok() && answered.is_ok()));
 }
+
+#[tokio::test]
+async fn a_handshake_between_hosts_takes_one_round_trip_and_the_fast_curve() {
+    let host = Cluster::new().host();
+    let (call, _) = meet(&host, async |address| {
+        let socket = tokio::net::TcpStream::connect(address).await.unwrap();
+        let connector = tokio_rustls::TlsConnector::from(host.client().unwrap());
+        let stream = connector.connect(CertRole::Host.server_name(), socket).await.unwrap();
+        let tls = stream.get_ref().1;
+        (tls.handshake_kind(), tls.negotiated_key_exchange_group().map(|group| group.name()))
+    })
+    .await;
+    assert_eq!(call, (Some(rustls::HandshakeKind::Full), Some(rustls::NamedGroup::X25519)));
+}

@@ -84,7 +84,9 @@ impl Credentials {
 
     fn try_client(&self) -> Result<ClientConfig, Reason> {
         let (chain, key) = self.identity()?;
-        let mut config = ClientConfig::builder_with_provider(provider())
+        // rustls's server asks for P-384 whenever that is offered, which costs a round trip and most of a handshake's time.
+        let only_x25519 = CryptoProvider { kx_groups: vec![ring::kx_group::X25519], ..(*provider()).clone() };
+        let mut config = ClientConfig::builder_with_provider(Arc::new(only_x25519))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots(&self.ca_pem)?)
             .with_client_auth_cert(chain, key)?;
