@@ -83,6 +83,8 @@ impl Member {
 fn command(name: &str, managed: &Managed, credentials: &Credentials) -> io::Result<Command> {
     let mut etcd = Command::new("etcd");
     etcd.current_dir(folder(managed)).env_remove("NOTIFY_SOCKET").kill_on_drop(true);
+    // The members call each other directly, whatever web proxy the machine's services are given.
+    etcd.env("NO_PROXY", "*");
     etcd.args(["--logger=zap", "--log-level=error", "--auto-compaction-retention=2m", "--enable-grpc-gateway=false"]);
     // A member that comes back from a partition then causes no election.
     etcd.arg("--pre-vote=true");
