@@ -45,8 +45,8 @@ pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
     }
     // An array that had lost its marker keeps the new one, which `blockpool recover` needs.
     if ours.is_none() {
-        crate::upgrade::keep_own_floor(&Notices::new(array.clone(), cluster)).await?;
         ensure_empty(&array).await?;
+        crate::upgrade::keep_own_floor(&Notices::new(array.clone(), cluster)).await?;
     }
     array.prepare().await?;
     if take_over {
