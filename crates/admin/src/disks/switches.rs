@@ -31,13 +31,16 @@ impl Operator {
                 self.leave_nothing_kept(&disk.name).await?;
             }
             self.switch(&disk.name, None, |switches| Switches { auto_reset, ..switches }).await?;
-            if auto_reset || disk.next_origin.is_none() { Ok(()) } else { self.withdraw_reset(disk).await }
+            if !auto_reset && self.disk(&disk.name).await?.next_origin.is_some() {
+                self.withdraw_reset(disk).await?;
+            }
+            Ok(())
         };
         let marks = stream::iter(Vec::from_iter(disks.iter().map(mark))).buffer_unordered(DISKS_AT_ONCE);
         first_failure(marks.inspect(|_| bar.inc(1)).collect().await)
     }
 
-    /// A reset that is on its way to a host goes on holding its image until the disk is next attached.
+    /// A reset that is on its way to a host goes on holding its image until it can no longer land.
     async fn withdraw_reset(&self, disk: &DiskRecord) -> Result<()> {
         loop {
             let reading = self.read_disk(disk, None).await?;

@@ -12,7 +12,7 @@
 //! | 3 | flags, from the lowest bit: see below |
 //! | 2 × 20 | the current and the incoming attachment: token, host, name |
 //! | 8 | the last writer's token |
-//! | 4 | the number of the epoch that last changed the attachments or the VM's marks |
+//! | 4 | the number of the epoch that last changed the attachments or the VM's marks, or switched auto-reset off |
 //! | 8 | the home writer's session |
 //! | 4 | the number of the epoch of the last reset, revert or reopen |
 //! | 4 | the start of the BLAKE3 hash of the epoch's number and all the above |
@@ -52,7 +52,7 @@ pub struct Head {
     pub base: Position,
     pub attachments: Attachments,
     pub marks: VmMarks,
-    /// The number of the epoch that last changed the attachments or the marks.
+    /// The number of the epoch that last changed the attachments or the marks, or switched auto-reset off.
     pub attachments_since: u32,
     /// The number of the epoch that made the disk, or began its last reset, revert or reopen. A connection or a command
     /// from before that was about other content (D16).

@@ -28,7 +28,10 @@ impl Head {
     /// What only an owner can know stays as it is: its log, its peers' absence, and the home writer.
     pub fn successor(&self, epoch: Epoch, next: Succession) -> Head {
         let Succession { tenure, base, attachments, marks, switches, needs_upkeep, replaces_content } = next;
-        let keeps_attachments = (attachments, marks) == (self.attachments, self.marks) && !replaces_content;
+        // D12. A reset that was allowed by that switch may still be on its way.
+        let ends_auto_reset = self.switches.auto_reset && !switches.auto_reset;
+        let keeps_attachments =
+            (attachments, marks) == (self.attachments, self.marks) && !replaces_content && !ends_auto_reset;
         let saved = marks.saved && !replaces_content;
         // That mark ends with its VM.
         let restarts_at_poweroff = marks.restarts_at_poweroff && (saved || !attachments.is_empty());

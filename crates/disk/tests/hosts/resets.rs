@@ -40,6 +40,22 @@ fn written_disk(rig: &mut Rig) -> DiskId {
 }
 
 #[test]
+fn a_late_reset_spares_a_disk_whose_auto_reset_has_been_switched_off_since() {
+    let switch = |rig: &mut Rig, disk, auto_reset| {
+        let (switches, seen) = (Switches { auto_reset, ..Switches::default() }, rig.head(disk).epoch.number);
+        rig.command(0, disk, Command::Switch { switches, seen }).unwrap();
+    };
+    let mut rig = Rig::of(3);
+    let disk = written_disk(&mut rig);
+    switch(&mut rig, disk, true);
+    let late = reset(&rig, disk);
+    switch(&mut rig, disk, false);
+    assert_eq!(rig.command(1, disk, late), Err(CommandError::Overtaken));
+    let reader = rig.connect(0, disk, None);
+    rig.assert_written(reader, 0, 4);
+}
+
+#[test]
 fn a_reader_never_sees_both_sides_of_a_reset() {
     for host in 0..3 {
         let mut rig = Rig::of(3);
