@@ -13,7 +13,7 @@ use blockpool_block::VolumeId;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, ErrorKind, Read};
 use std::path::Path;
 
 const READS_IN_FLIGHT: usize = 128;
@@ -85,8 +85,13 @@ pub async fn read(array: &Array, names: Vec<ManifestName>) -> Result<Vec<Newest>
 /// Like [`all`], for a snapshot of the array's folder. It needs no hidden names, and changes nothing.
 pub fn all_in(folder: &Path) -> io::Result<Vec<Newest>> {
     let names = std::fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
-    let read = |name: ManifestName| Ok(Newest::decode(name, &read_file(&folder.join(name.to_string()))?));
-    newest_names(&names.collect::<io::Result<Vec<_>>>()?).into_iter().map(read).collect()
+    let read = |name: ManifestName| match read_file(&folder.join(name.to_string())) {
+        Ok(bytes) => Some(Ok(Newest::decode(name, &bytes))),
+        // The folder may be the array's own, where a disk can be deleted after the listing.
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle) => None,
+        Err(error) => Some(Err(io::Error::new(error.kind(), format!("{name}: {error}")))),
+    };
+    newest_names(&names.collect::<io::Result<Vec<_>>>()?).into_iter().filter_map(read).collect()
 }
 
 /// Ends the identity's manifests for good, and flushes that even if an earlier attempt has removed them.

@@ -32,6 +32,16 @@ async fn newest(array: &Array, folder: &tempfile::TempDir) -> Option<Newest> {
     newest
 }
 
+#[test]
+fn a_manifest_that_is_listed_and_then_gone_is_passed_over_and_any_other_error_names_its_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join(FIRST.to_string());
+    std::os::unix::fs::symlink("gone", &path).unwrap();
+    assert_eq!(manifests::all_in(folder.path()).unwrap(), []);
+    std::fs::create_dir(folder.path().join("gone")).unwrap();
+    assert!(manifests::all_in(folder.path()).unwrap_err().to_string().contains(&FIRST.to_string()));
+}
+
 #[tokio::test]
 async fn of_two_changes_to_one_manifest_only_the_first_is_written() {
     let folder = folder();
