@@ -34,12 +34,15 @@ impl Operator {
         run: Run,
     ) -> Result<()> {
         let (name, members) = (&set.name, catalog.members(&set.name, after.count));
+        // The set changes before anything is announced or slow, so a rollback from then on undoes this very push.
+        if run == Run::Real {
+            self.save_set(name, Some(set), Some(after)).await?;
+        }
         notice(&format!("{name} goes to {}: {}", image.volume, forecast(&members, &after)));
         self.load_boot(image, run).await;
         if run == Run::Dry {
             return Ok(());
         }
-        self.save_set(name, Some(set), Some(after)).await?;
         let now = self.follow_image(name).await?;
         ensure!(now.image == after.image, overtaken(name));
         let SetRow { disks, at_shutdown, kept, behind, .. } = row(name, &now, &self.catalog(name).await?);
@@ -59,7 +62,8 @@ impl Operator {
             let image = self.image_with_id(desktops.image).await?.with_context(|| image_is_gone(name))?;
             let members = catalog.members(name, desktops.count);
             let resetting = members.iter().filter(|slot| !slot.is_persistent(&desktops)).filter_map(Slot::disk);
-            let selection = Selection::Desktops { set: name.into(), disks: resetting.cloned().collect() };
+            let selection =
+                Selection::Desktops { set: name.into(), disks: resetting.cloned().collect(), are_new: false };
             let outcome = self.reset_disks(&selection, Some(&image.volume.name), Force::No).await;
             if self.etcd.desktop_set(name).await? == Some(set) {
                 return outcome.map(|()| desktops);

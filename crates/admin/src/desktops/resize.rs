@@ -6,8 +6,9 @@
 
 use crate::desktops::set::{Catalog, Run, Slot, check_count, check_set_name, image_is_gone, no_such_set};
 use crate::disks::discard::Guard;
+use crate::names::claims::busy;
 use crate::names::places::{disk_name, overtaken};
-use crate::{Force, Operator, first_failure, notice, some_of};
+use crate::{Force, Operator, Selection, first_failure, notice, some_of};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::{DiskId, Image};
 use blockpool_cluster::etcd::{Claim, DesktopSet, Desktops, Named, Stage};
@@ -105,7 +106,7 @@ impl Operator {
     async fn guard_of(&self, slots: &[Slot<'_>], force: Force) -> Result<Guard<'_>> {
         self.array.probe().await?;
         let ids = slots.iter().map(|slot| DiskId(slot.name.named.identity().0)).collect();
-        Ok(Guard::for_deleting(self, force, &ids).await?.of_desktops())
+        Ok(Guard::for_deleting(self, force, ids).of_desktops())
     }
 
     async fn delete_slots(&self, slots: &[Slot<'_>], force: Force) -> Result<()> {
@@ -125,16 +126,7 @@ impl Operator {
         image: &Image,
         catalog: &Catalog,
     ) -> Result<()> {
-        // What an earlier command has half made may be of another image, and so be no repetition of this clone.
-        let mut left = catalog.members(&set.name, desktops.count);
-        left.retain(|slot| slot.disk().is_none());
-        let is_half_made = |slot: &Slot| {
-            matches!(slot.name.named, Named::Claimed(Claim { stage: Stage::Making | Stage::Undoing, .. }))
-        };
-        let (half_made, half_deleted): (Vec<_>, Vec<_>) = left.into_iter().partition(is_half_made);
-        first_failure(join_all(half_made.iter().map(|slot| self.settle_half_made(&slot.name.name))).await)?;
-        self.delete_slots(&half_deleted, Force::No).await?;
-
+        self.settle_leftovers(&set.name, desktops, image, catalog).await?;
         let now = self.catalog(&set.name).await?;
         let members = now.members(&set.name, desktops.count);
         let whole = BTreeSet::from_iter(members.iter().filter_map(Slot::disk).map(|disk| &*disk.name));
@@ -142,14 +134,45 @@ impl Operator {
             missing.iter().filter(|it| !whole.contains(it.as_str())).map(|it| (it, &*image.volume.name)),
         );
         self.ensure_not_overtaken(set).await?;
-        self.clone_into_set(&clones, &set.name, desktops.is_persistent).await?;
+        let cloned = self.clone_into_set(&clones, &set.name, desktops.is_persistent).await;
         // A push meanwhile has found only the desktops that were whole by then.
         if self.image_of_set(&set.name).await?.is_some_and(|now| now != image.id) {
             let now = self.follow_image(&set.name).await?;
             ensure!(now.count == desktops.count && !now.is_persistent && !desktops.is_persistent, overtaken(&set.name));
-            return Ok(());
+            return cloned;
         }
+        cloned?;
         self.ensure_not_overtaken(set).await
+    }
+
+    /// Ends what interrupted commands on the set have half made or half deleted. Any other command keeps its claim, and
+    /// the clone of that name is then refused.
+    async fn settle_leftovers(&self, set: &str, desktops: &Desktops, image: &Image, catalog: &Catalog) -> Result<()> {
+        let (mut half_made, mut half_deleted) = (Vec::new(), Vec::new());
+        for slot in catalog.members(set, desktops.count) {
+            match &slot.name.named {
+                _ if slot.disk().is_some() || slot.foreign_claim(desktops).is_some() => {}
+                Named::Claimed(claim @ Claim { stage: Stage::Making | Stage::Undoing, .. }) => {
+                    half_made.push((slot.name, claim));
+                }
+                Named::Disk(_) | Named::Claimed(Claim { stage: Stage::RemovingDisk, .. }) => half_deleted.push(slot),
+                _ => {}
+            }
+        }
+        let claims = self.claims();
+        let settled = join_all(Vec::from_iter(half_made.iter().map(|(name, claim)| claims.settle(name, claim)))).await;
+        // A push since has passed over them, so those that were whole may be of an earlier image.
+        let old = half_made.iter().map(|(_, claim)| claim).filter(|claim| claim.image != Some(image.id));
+        let old = BTreeSet::from_iter(old.map(|claim| claim.volume));
+        if !old.is_empty() {
+            let now = self.catalog(set).await?;
+            let members = now.members(set, desktops.count);
+            let disks = members.iter().filter_map(Slot::disk).filter(|disk| old.contains(&disk.identity()));
+            let selection = Selection::Desktops { set: set.into(), disks: disks.cloned().collect(), are_new: true };
+            Box::pin(self.reset_disks(&selection, Some(&image.volume.name), Force::No)).await?;
+        }
+        first_failure(settled.into_iter().map(|it| it.map(drop)).collect())?;
+        self.delete_slots(&half_deleted, Force::No).await
     }
 }
 
@@ -172,6 +195,10 @@ fn ensure_is_meant(doomed: &[Slot], set: &Desktops, force: Force) -> Result<()> 
         Vec::from_iter(doomed.iter().filter(|it| is_meant(it)).map(|it| &it.name.name))
     };
     let (persistent, in_use) = (names(&|slot| slot.is_persistent(set)), names(&|slot| slot.awaits_shutdown()));
+    let claimed = doomed.iter().find_map(|slot| Some((&slot.name.name, slot.foreign_claim(set)?)));
+    if let Some((name, claim)) = claimed.filter(|_| force == Force::No) {
+        bail!("nothing is deleted, since {}; to give that command's work up, add --force", busy(name, claim));
+    }
     if force == Force::No && !persistent.is_empty() {
         bail!(
             "nothing is deleted, since persistent desktops would lose all their data ({}); if that is meant, add --force",

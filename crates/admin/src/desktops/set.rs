@@ -2,11 +2,12 @@
 
 use crate::Operator;
 use crate::desktops::copies;
+use crate::names::claims::is_layered_clone;
 use crate::names::limits::check_name;
 use crate::names::places::{number_of, overtaken};
 use anyhow::{Context, Result, ensure};
 use blockpool_block::{DiskId, DiskRecord, Image, ImageId};
-use blockpool_cluster::etcd::{DesktopSet, Desktops, Name, Named, NamesThen};
+use blockpool_cluster::etcd::{Claim, DesktopSet, Desktops, Name, Named, NamesThen, Stage};
 use blockpool_disk::{Head, Tenure, Witness};
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
@@ -72,6 +73,12 @@ impl Slot<'_> {
     pub fn disk(&self) -> Option<&DiskRecord> {
         let Named::Disk(disk) = &self.name.named else { return None };
         self.head.is_none_or(|head| head.tenure != Tenure::Deleted).then_some(disk)
+    }
+
+    /// The claim of a restore, an import or any other command that may be making more than a set's blank clone.
+    pub fn foreign_claim(&self, set: &Desktops) -> Option<&Claim> {
+        let Named::Claimed(claim) = &self.name.named else { return None };
+        (claim.stage == Stage::Making && !is_layered_clone(claim, !set.is_persistent)).then_some(claim)
     }
 
     pub fn is_attached(&self) -> bool {

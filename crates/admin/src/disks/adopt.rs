@@ -192,7 +192,7 @@ impl Operator {
                 Some(head) => head,
             };
             let may = may_discard(Loss::FormerDisk { operator: self, volume, id, head }).await?;
-            self.end_disk(may, &heads, None).await?;
+            self.end_disk(may, &heads, None, async { Ok(()) }).await?;
         }
         self.claims().retire(id).await?;
         self.claims().remove_hints(id).await?;

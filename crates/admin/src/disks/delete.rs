@@ -35,7 +35,7 @@ impl Operator {
         let mut found = Vec::new();
         first_failure(searched.into_iter().map(|name| name.map(|name| found.extend(name))).collect())?;
         let ids = found.iter().map(|it| DiskId(it.named.identity().0)).collect();
-        self.delete_found(found, &Guard::for_deleting(self, force, &ids).await?).await
+        self.delete_found(found, &Guard::for_deleting(self, force, ids)).await
     }
 
     /// Only asks the guard, and changes nothing. A delete asks it again.
@@ -140,7 +140,8 @@ impl Operator {
                 return Ok(heads.newest().cloned());
             }
             let may = may_discard(Loss::Disk { guard, disk, heads: &heads }).await?;
-            self.end_disk(may, &heads, None).await.with_context(|| format!("disk {name} is not deleted"))?;
+            let ended = self.end_disk(may, &heads, None, guard.ensure_nothing_reads(disk)).await;
+            ended.with_context(|| format!("disk {name} is not deleted"))?;
             heads = self.heads_of(disk.id).await?;
         }
     }

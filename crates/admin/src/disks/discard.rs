@@ -7,7 +7,7 @@ use crate::attachments::in_use::{ANSWER_TO_DISCARD_WITHIN, ANSWER_TO_START_WITHI
 use crate::attachments::readers::HostsReader;
 use crate::disks::heads::Heads;
 use crate::folders::{Storage, open_at_end};
-use crate::hosts::contacts::name_of;
+use crate::hosts::contacts::{Recent, name_of};
 use crate::stored::own_snapshot_for;
 use crate::{Operator, Overlays, some_of};
 use anyhow::{Context, Result, bail, ensure};
@@ -17,7 +17,7 @@ use blockpool_cluster::etcd::Versions;
 use blockpool_disk::{Head, Tenure};
 use blockpool_store::{Content, Description, Purpose, Snapshot};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use tokio::time::timeout;
 
 /// The operator's word that a command may discard more than it names. It never takes a disk that is in use.
@@ -74,7 +74,7 @@ pub(crate) enum Loss<'a> {
     /// The VM's manager has found a reset due.
     ContentByAutoReset { disk: &'a DiskRecord, head: &'a Head },
     /// A release or a template has copied all that the disk holds under this head.
-    CopiedDisk { disk: &'a DiskRecord, head: &'a Head },
+    CopiedDisk { guard: &'a Guard<'a>, disk: &'a DiskRecord, head: &'a Head },
     /// An adoption ends the nameless disk that has had this volume. Its files stay.
     FormerDisk { operator: &'a Operator, volume: &'a Volume, id: VolumeId, head: &'a Head },
     /// `disk delete-snapshot` names it.
@@ -103,19 +103,22 @@ pub(crate) async fn may_discard(loss: Loss<'_>) -> Result<MayDiscard> {
         }
         Loss::Content { guard, disk, head, description, first } => {
             guard.ensure_content_is_free(disk, head, description, first).await?;
+            guard.ensure_no_save_reads(&disk.name).await?;
             (disk.identity(), Some(head))
         }
         Loss::ContentOfClone { guard, disk, head, description, first, to } => {
             guard.ensure_content_is_free(disk, head, description, first).await?;
             guard.ensure_rollout_loses_nothing(disk, head, to).await?;
+            guard.ensure_no_save_reads(&disk.name).await?;
             (disk.identity(), Some(head))
         }
         Loss::ContentByAutoReset { disk, head } => {
             ensure!(head.switches.auto_reset, "disk {} has no auto-reset", disk.name);
             (disk.identity(), Some(head))
         }
-        Loss::CopiedDisk { disk, head } => {
+        Loss::CopiedDisk { guard, disk, head } => {
             ensure!(head.tenure == Tenure::Closed && head.attachments.is_empty(), "disk {} is in use", disk.name);
+            guard.ensure_no_client_reads(disk).await?;
             (disk.identity(), Some(head))
         }
         Loss::FormerDisk { operator, volume, id, head } => {
@@ -129,7 +132,7 @@ pub(crate) async fn may_discard(loss: Loss<'_>) -> Result<MayDiscard> {
         }
         Loss::Snapshot { guard, disk, snapshot } => {
             for name in [&snapshot.name, &snapshot.pinned_name()] {
-                guard.operator.ensure_no_saved_reader(&format!("{}/{name}", disk.name), &guard.saves).await?;
+                guard.ensure_no_save_reads(&format!("{}/{name}", disk.name)).await?;
             }
             (disk.identity(), None)
         }
@@ -146,33 +149,84 @@ pub(crate) async fn may_discard(loss: Loss<'_>) -> Result<MayDiscard> {
     Ok(MayDiscard { subject, seen: head.map_or(0, |head| head.attachments_since) })
 }
 
-/// What a command asks only once, however many disks it is given.
+/// A command's questions about saves and readers. Its disks share each answer, but only for a moment.
+///
+/// Neither a reader nor a save that only reads a disk changes its head, so no permission can name them. They are asked
+/// for again after all that may be slow.
 pub(crate) struct Guard<'a> {
     operator: &'a Operator,
     force: Force,
-    /// This and the readers are empty if the command is forced.
-    saves: Vec<(DiskId, Versions)>,
-    readers: Vec<HostsReader>,
-    /// Those that only etcd may know of, by their hosts' names.
-    noted_readers: BTreeMap<DiskId, String>,
+    /// The disks that the command ends. Only their readers are asked for.
+    doomed: BTreeSet<DiskId>,
+    saves: Recent<Arc<Vec<(DiskId, Versions)>>>,
+    readers: Recent<Arc<Readers>>,
     /// The command names a set of desktops, and none of its disks.
     names_only_set: bool,
 }
 
+struct Readers {
+    connected: Vec<HostsReader>,
+    /// Those that only etcd may know of, by their hosts' names.
+    noted: BTreeMap<DiskId, String>,
+}
+
 impl<'a> Guard<'a> {
-    pub async fn new(operator: &'a Operator, force: Force) -> Result<Guard<'a>> {
-        let saves = if force == Force::No { operator.etcd.versions_at_all_saves().await? } else { Vec::new() };
-        Ok(Guard { operator, force, saves, readers: Vec::new(), noted_readers: BTreeMap::new(), names_only_set: false })
+    pub fn new(operator: &'a Operator, force: Force) -> Guard<'a> {
+        Guard::for_deleting(operator, force, BTreeSet::new())
     }
 
-    pub async fn for_deleting(operator: &'a Operator, force: Force, disks: &BTreeSet<DiskId>) -> Result<Guard<'a>> {
-        let guard = Guard::new(operator, force).await?;
-        if force == Force::Yes {
-            return Ok(guard);
+    pub fn for_deleting(operator: &'a Operator, force: Force, doomed: BTreeSet<DiskId>) -> Guard<'a> {
+        Guard { operator, force, doomed, saves: Recent::default(), readers: Recent::default(), names_only_set: false }
+    }
+
+    /// For a command that keeps the disk's content elsewhere. It can't be forced.
+    pub fn for_copying(operator: &'a Operator, disk: &DiskRecord) -> Guard<'a> {
+        Guard::for_deleting(operator, Force::No, [disk.id].into())
+    }
+
+    /// Empty if the command is forced.
+    async fn saves(&self) -> Result<Arc<Vec<(DiskId, Versions)>>> {
+        if self.force == Force::Yes {
+            return Ok(Arc::default());
         }
-        let readers = operator.lasting_readers(disks).await?;
-        let unread = disks.iter().copied().filter(|disk| readers.iter().all(|it| it.reader.disk != *disk)).collect();
-        Ok(Guard { noted_readers: operator.noted_readers(&unread).await?, readers, ..guard })
+        self.saves.or_else(async { Ok(Arc::new(self.operator.etcd.versions_at_all_saves().await?)) }).await
+    }
+
+    async fn ask_for_readers(&self) -> Result<Arc<Readers>> {
+        let connected = self.operator.lasting_readers(&self.doomed).await?;
+        let read = BTreeSet::from_iter(connected.iter().map(|it| it.reader.disk));
+        Ok(Arc::new(Readers { noted: self.operator.noted_readers(&(&self.doomed - &read)).await?, connected }))
+    }
+
+    /// The texts end the refusals for a reader that is connected, and for one on a silent host.
+    async fn ensure_unread(&self, disk: &DiskRecord, if_connected: &str, if_silent: &str) -> Result<()> {
+        let (name, readers) = (&disk.name, self.readers.or_else(self.ask_for_readers()).await?);
+        if let Some(reader) = readers.connected.iter().find(|it| it.reader.disk == disk.id) {
+            bail!("disk {name} is being read by {reader}; end that reader{if_connected}");
+        }
+        if let Some(host) = readers.noted.get(&disk.id) {
+            bail!(
+                "disk {name} was being read on {host} when that was last heard of; wait until that host is back, or \
+                 {if_silent}"
+            );
+        }
+        Ok(())
+    }
+
+    /// What a delete asks that the head doesn't show.
+    pub async fn ensure_nothing_reads(&self, disk: &DiskRecord) -> Result<()> {
+        if self.force == Force::Yes {
+            return Ok(());
+        }
+        self.ensure_no_save_reads_any_of(&disk.name).await?;
+        self.ensure_unread(disk, ", or add --force", "if the reader has ended, add --force").await?;
+        // A VM that was saved while the hosts were asked is no longer among their readers.
+        self.ensure_no_save_reads_any_of(&disk.name).await
+    }
+
+    /// The same for a disk that is copied. What a saved VM reads of it is not lost.
+    pub async fn ensure_no_client_reads(&self, disk: &DiskRecord) -> Result<()> {
+        self.ensure_unread(disk, ", and run this again", "if it is off, run `blockpool fence HOST --powered-off`").await
     }
 
     pub fn of_desktops(self) -> Guard<'a> {
@@ -185,16 +239,7 @@ impl<'a> Guard<'a> {
         if self.force == Force::No {
             let is_persistent = self.names_only_set && !newest.switches.auto_reset;
             ensure!(!is_persistent, "desktop {name} is persistent; to delete it with all its data, add --force");
-            self.ensure_no_save_reads_any_of(name).await?;
-            if let Some(reader) = self.readers.iter().find(|it| it.reader.disk == disk.id) {
-                bail!("disk {name} is being read by {reader}; end that reader, or add --force");
-            }
-            if let Some(host) = self.noted_readers.get(&disk.id) {
-                bail!(
-                    "disk {name} was being read on {host} when that was last heard of; wait until that host is back, or \
-                     if the reader has ended, add --force"
-                );
-            }
+            self.ensure_nothing_reads(disk).await?;
             operator.ensure_detached(name, heads).await?;
             ensure_has_no_dependent(name, newest)?;
             // A folder that is lost has taken its snapshots along.
@@ -217,11 +262,16 @@ impl<'a> Guard<'a> {
         read
     }
 
+    async fn ensure_no_save_reads(&self, export: &str) -> Result<()> {
+        self.operator.ensure_no_saved_reader(export, &self.saves().await?).await
+    }
+
     /// By its plain name, a pinned name, or a snapshot's.
     async fn ensure_no_save_reads_any_of(&self, name: &str) -> Result<()> {
-        let exports = self.saves.iter().flat_map(|(_, versions)| versions.keys());
+        let saves = self.saves().await?;
+        let exports = saves.iter().flat_map(|(_, versions)| versions.keys());
         for export in BTreeSet::from_iter(exports.filter(|it| it.split(['/', '@']).next() == Some(name))) {
-            self.operator.ensure_no_saved_reader(export, &self.saves).await?;
+            self.operator.ensure_no_saved_reader(export, &saves).await?;
         }
         Ok(())
     }
@@ -235,7 +285,7 @@ impl<'a> Guard<'a> {
         first: &FirstLook,
     ) -> Result<()> {
         let (operator, name) = (self.operator, &disk.name);
-        operator.ensure_no_saved_reader(name, &self.saves).await?;
+        self.ensure_no_save_reads(name).await?;
         operator.ensure_known_unused(name, head).await?;
         if let Some(attachment) = head.attachments.iter().next().filter(|_| self.force == Force::No) {
             let host = name_of(attachment.host, operator.etcd.host(attachment.host).await?.as_ref());

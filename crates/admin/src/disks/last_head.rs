@@ -39,9 +39,18 @@ impl Operator {
     }
 
     /// Does nothing if the head has changed since it was read, so read it again afterwards. It ends any attachment.
-    pub(crate) async fn end_disk(&self, may: MayDiscard, heads: &Heads, heir: Option<VolumeId>) -> Result<()> {
+    ///
+    /// `last_look` asks again for what no head shows, such as readers. It comes after the fence, which may be slow.
+    pub(crate) async fn end_disk(
+        &self,
+        may: MayDiscard,
+        heads: &Heads,
+        heir: Option<VolumeId>,
+        last_look: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
         let Some(newest) = heads.newest() else { return Ok(()) };
         self.fence_home_writer(newest).await?;
+        Box::pin(last_look).await?;
         self.replace_head(may.disk(), heads.on_array.as_ref(), last_after(newest, heir)?).await.map(drop)
     }
 

@@ -3,7 +3,7 @@
 //! The volume is checked or filled while the disk is closed. The rename to the last head fails if the disk has been
 //! opened since, so no write can be missing. Until that rename the disk is as it was.
 
-use crate::disks::discard::{Loss, may_discard};
+use crate::disks::discard::Guard;
 use crate::disks::heads::Heads;
 use crate::disks::last_head::heir_of;
 use crate::folders::{compare_home, copy_to_volume, open_closed};
@@ -24,7 +24,7 @@ const CLOSED_WITHIN: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(200);
 
 impl Operator {
-    /// Refused while the disk is attached.
+    /// Refused while the disk is attached or being read.
     pub async fn release_disk(&self, name: &str) -> Result<()> {
         self.array.probe().await?;
         if self.etcd.name(name).await?.is_none()
@@ -75,6 +75,8 @@ impl Operator {
             if head.tenure == Tenure::Deleted {
                 return Ok(head);
             }
+            // The copy takes long, so a refusal comes first.
+            Guard::for_copying(self, disk).ensure_no_client_reads(disk).await?;
             let ended = match &disk.home {
                 Some(home) => self.end_plain(disk, home, head).await,
                 None => self.end_layered(disk, head, &earlier).await,
@@ -148,7 +150,12 @@ impl Operator {
             self.array.delete(&draft.to_string(), draft.id).await?;
         }
         let draft = Draft { of: disk.identity(), id: VolumeId(rand::random()) };
-        let filled = self.fill_draft(disk, &head, draft).await;
+        let filled = async {
+            self.fill_draft(disk, &head, draft).await?;
+            // A refusal at this point leaves no draft behind.
+            Guard::for_copying(self, disk).ensure_no_client_reads(disk).await
+        };
+        let filled = filled.await;
         let is_filled = filled.is_ok();
         let ended = self.end_if_unchanged(disk, &head, filled.map(|()| draft.id)).await;
         // A rename that has failed may still land, and name the draft.
@@ -192,7 +199,7 @@ impl Operator {
             return Ok(false);
         }
         let heir = heir.context("it stays a disk")?;
-        self.end_disk(may_discard(Loss::CopiedDisk { disk, head: read }).await?, &heads, Some(heir)).await?;
+        self.end_copied_disk(disk, read, &heads, Some(heir), &Guard::for_copying(self, disk)).await?;
         let names_it = |heads: Heads| heads.newest().is_some_and(|last| heir_of(last) == heir);
         self.heads_of(disk.id).await.map(names_it)
     }

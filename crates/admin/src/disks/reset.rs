@@ -21,6 +21,8 @@ pub enum Selection {
     Desktops {
         set: String,
         disks: Vec<DiskRecord>,
+        /// The command has just given them their names. They need no auto-reset then, unless they have been written.
+        are_new: bool,
     },
 }
 
@@ -54,8 +56,9 @@ impl Operator {
             disk.next_origin.is_none() && disk.origin.as_ref().map(|it| it.id) == image.as_ref().map(|it| it.id)
         };
         let is_of_set = matches!(selection, Selection::Desktops { .. });
-        disks.retain(|disk| !(is_of_set && has_arrived(disk)));
-        let (disks, guard) = (self.grouped_by_host(disks).await?, &Guard::new(self, force).await?);
+        // A record with holds may be behind its folder, after a recovery or an interrupted revert (D15).
+        disks.retain(|disk| !(is_of_set && has_arrived(disk) && disk.holds.is_empty()));
+        let (disks, guard) = (self.grouped_by_host(disks).await?, &Guard::new(self, force));
         let reset = async |disk: &DiskRecord| {
             let first = &FirstLook::default();
             let ask = async |head: &Head, description: &Description| match selection {
@@ -75,8 +78,8 @@ impl Operator {
             // The record that selected the disk may have been behind its folder.
             let judge_if_selected = async |head: &Head, record: &DiskRecord, description: &Description| {
                 let is_selected = match selection {
-                    Selection::Desktops { set, .. } => {
-                        has_auto_reset(head, record)
+                    Selection::Desktops { set, are_new, .. } => {
+                        (*are_new || has_auto_reset(head, record))
                             && !has_arrived(record)
                             && self.image_of_set(set).await? == image.as_ref().map(|it| it.id)
                     }

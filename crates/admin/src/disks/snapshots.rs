@@ -6,8 +6,9 @@ use crate::Operator;
 use crate::disks::alter::Tries;
 use crate::disks::discard::{FirstLook, Force, Guard, Loss, MayDiscard, may_discard};
 use crate::folders::{CheckedImage, Storage, open_snapshot, unreadable_in_image};
+use crate::names::records::Reading;
 use anyhow::{Context, Result, bail, ensure};
-use blockpool_block::{DiskRecord, Image};
+use blockpool_block::{DiskRecord, Hold, Image};
 use blockpool_disk::Head;
 use blockpool_store::{Change, Description, Snapshot, View};
 use serde::Serialize;
@@ -63,7 +64,7 @@ impl Operator {
         let disk = self.disk(disk).await?;
         match self.look_up(&disk).await?.1.snapshot(name).filter(|it| !it.is_kept()) {
             Some(snapshot) => {
-                let guard = &Guard::new(self, force).await?;
+                let guard = &Guard::new(self, force);
                 let may = may_discard(Loss::Snapshot { guard, disk: &disk, snapshot }).await?;
                 self.discard_snapshot(may, &disk, snapshot.pinned_name()).await.map(|()| true)
             }
@@ -80,7 +81,7 @@ impl Operator {
         let (head, description) = self.look_up(disk).await?;
         let (snapshot, first) = (snapshot_named(&description, name, snapshot)?, &FirstLook::default());
         let ask = async |head: &Head, description: &Description| {
-            may_discard(Loss::Content { guard: &Guard::new(self, force).await?, disk, head, description, first }).await
+            may_discard(Loss::Content { guard: &Guard::new(self, force), disk, head, description, first }).await
         };
         // Reading the snapshot takes long, so a refusal comes first.
         ask(&head, &description).await?;
@@ -89,12 +90,29 @@ impl Operator {
         loop {
             let (head, (_, description)) = (self.head(disk).await?, self.look_up(disk).await?);
             let may = ask(&head, &description).await.map_err(|refusal| tries.explain(refusal, disk, &head))?;
+            if !self.note_revert(disk, &head, snapshot).await? {
+                continue;
+            }
             if self.try_to_discard(may, disk, Change::Revert { name: snapshot.pinned_name() }).await? {
                 self.drop_kept(disk).await?;
                 return self.drain_changed(disk).await;
             }
             tries.note(&head);
         }
+    }
+
+    /// Withdraws a rollout that waits, since the next boot would follow it and so undo the revert. If the revert changes
+    /// the disk's image, the record has a hold from now on, which shows that it may be behind (D15).
+    ///
+    /// False if the record has changed meanwhile.
+    async fn note_revert(&self, disk: &DiskRecord, head: &Head, snapshot: &Snapshot) -> Result<bool> {
+        let Reading { stored, mut record, .. } = self.read_disk(disk, None).await?;
+        record.next_origin = None;
+        // A snapshot's own image is held already.
+        let left = record.origin.as_ref().filter(|_| snapshot.origin.is_none());
+        let hold = left.map(|image| Hold::Reset { image: image.id, seen: head.attachments_since });
+        record.holds.extend(hold.filter(|hold| !record.holds.contains(hold)));
+        self.write_record(&stored, record, None).await
     }
 
     /// Fails if a revert would refuse the snapshot. It changes nothing, so the disk's VM may still run.

@@ -248,7 +248,7 @@ pub fn name_of(host: HostId, entry: Option<&HostEntry>) -> String {
 }
 
 /// A value that is fetched again when it is older than [`FRESH_FOR`], by one asker while the others wait.
-struct Recent<T>(Mutex<Option<(Instant, T)>>);
+pub(crate) struct Recent<T>(Mutex<Option<(Instant, T)>>);
 
 impl<T> Default for Recent<T> {
     fn default() -> Recent<T> {
@@ -257,7 +257,7 @@ impl<T> Default for Recent<T> {
 }
 
 impl<T: Clone> Recent<T> {
-    async fn or_else<E>(&self, fetch: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+    pub async fn or_else<E>(&self, fetch: impl Future<Output = Result<T, E>>) -> Result<T, E> {
         let mut held = self.0.lock().await;
         match Self::fresh(&held) {
             Some(value) => Ok(value),

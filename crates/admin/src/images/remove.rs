@@ -56,7 +56,7 @@ impl Operator {
         if fate == Fate::Deleted {
             ensure_in_sight(&self.array, &found.name).await?;
         }
-        let ask = async || may_discard(Loss::Image { guard: &Guard::new(self, force).await?, image, overlays }).await;
+        let ask = async || may_discard(Loss::Image { guard: &Guard::new(self, force), image, overlays }).await;
         ask().await?;
         // An etcd that has gone back may have missed a reset to this image.
         let layered = self.etcd.disks().await?.into_iter().filter(|disk| disk.home.is_none());

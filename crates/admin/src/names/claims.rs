@@ -31,6 +31,13 @@ pub(crate) fn is_same_command(one: &str, other: &str) -> bool {
     bare(one) == bare(other)
 }
 
+/// Whether its command is `disk clone`, with no option but perhaps this one.
+pub(crate) fn is_layered_clone(claim: &Claim, has_auto_reset: bool) -> bool {
+    let words = Vec::from_iter(claim.command.trim_end_matches(REUSE_NAME).split(' '));
+    let options: &[&str] = if has_auto_reset { &["--auto-reset"] } else { &[] };
+    matches!(&words[..], ["disk", "clone", "NAME", "--from", _, rest @ ..] if rest == options)
+}
+
 /// As it is typed into a shell, in any folder.
 pub(crate) fn path_in_command(path: &Path) -> Result<String> {
     Ok(shlex::try_quote(&std::path::absolute(path)?.to_string_lossy())?.into())

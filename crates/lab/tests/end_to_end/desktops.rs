@@ -4,6 +4,7 @@ use crate::harness::{Cluster, Held, Run, assert_same, random_bytes, wait_until};
 use crate::releasing::on_host;
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::cluster::{Backend, Node};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 const SIZE: usize = 1 << 20;
@@ -207,4 +208,62 @@ fn a_set_loses_no_desktop_if_one_must_stay_and_a_dry_run_says_so() {
         }
     }
     assert_eq!(sets(&cluster), before);
+}
+
+#[test]
+fn a_revert_withdraws_the_push_that_a_desktop_awaits() {
+    let (cluster, [old, new]) = site(Backend::Files);
+    cluster.ok("desktops create sales --image old --count 1");
+    let mut running = cluster.start_guest(0, "sales-0001");
+    running.write(0, &WORK);
+    cluster.ok("disk snapshot sales-0001 monday");
+    cluster.ok("desktops push sales --image new");
+    cluster.stop_guest(running, "sales-0001");
+    assert_eq!(cluster.disk("sales-0001")["next_image"], "new");
+
+    cluster.ok("disk revert sales-0001 monday");
+    assert_eq!(cluster.disk("sales-0001")["next_image"], Value::Null);
+    assert_eq!(sets(&cluster)[0]["behind"], 1);
+    assert_holds(&cluster, "sales-0001", &worked_on(&old));
+    cluster.ok("desktops push sales --image new");
+    assert_holds(&cluster, "sales-0001", &new);
+}
+
+#[test]
+fn a_set_leaves_another_commands_claim_alone() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let (cluster, _) = site(Backend::Mount);
+    cluster.ok("desktops create sales --image old --count 1");
+    cluster.ok("disk delete sales-0001");
+    let create = "disk create sales-0001 --size 4096 --layered --reuse-name";
+    let other = Held::when(&cluster, create, |change| change.contains("_blockpool-disks"));
+    for command in ["resize sales --count 2", "resize sales --count 0", "delete sales"] {
+        let said =
+            cluster.fails(&format!("--config {}/config/host-1.toml desktops {command}", cluster.dir().display()));
+        assert_says(said, "another command is working on the name sales-0001");
+    }
+    other.resume().succeeds();
+    assert_holds(&cluster, "sales-0001", &[0; 4096]);
+    assert_eq!(sets(&cluster)[0]["disks"], json!(["sales-0001", "sales-0002"]));
+}
+
+#[test]
+fn a_repeated_growth_gives_half_made_desktops_the_present_image() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let (cluster, [_, new]) = site(Backend::Mount);
+    for (set, option) in [("sales", ""), ("own", " --persistent")] {
+        cluster.ok(&format!("desktops create {set} --image old --count 0{option}"));
+        let grow = format!("desktops resize {set} --count 1");
+        // Its manifest is made, so the desktop is whole, but it has no name yet.
+        let growth = Held::when(&cluster, &grow, |change| change.contains("_manifest."));
+        growth.run.signal(Signal::KILL);
+        growth.resume().finish();
+        cluster.ok(&format!("desktops push {set} --image new"));
+        cluster.ok(&grow);
+        assert_holds(&cluster, &format!("{set}-0001"), &new);
+    }
 }
