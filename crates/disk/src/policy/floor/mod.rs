@@ -4,6 +4,9 @@
 //! and a path stays as it is. So all floors take [`Rests`] together, and the *slowdown* is how much longer an answer takes
 //! than in the last rest. The floor grows while the slowdown is small, and shrinks while it is large.
 //!
+//! A latency that has risen and stays as high in a rest is a longer path. The floor then takes the window that gives it
+//! its former pace, in one step.
+//!
 //! One host has too few answers to tell, and could gain at the others' cost. So hosts pool their slowdowns, and each moves
 //! toward the *share* of their needs that the others get. Whoever holds the most thus sends the most, whatever came before.
 //! See journal/one-floor-for-all-hosts.md.
@@ -33,6 +36,10 @@ const KEPT_WEIGHT: f64 = 0.5;
 const FAINT_WEIGHT: f64 = 0.3;
 /// A large floor shrinks quickly above this latency. No rest drains a longer queue, and requests would soon be sent twice.
 const LONGEST_SECONDS: f64 = 0.5;
+/// The path has become longer if a rest's answers take this many times as long as those of the rest before.
+const LONGER_PATH: f64 = 2.0;
+/// But a rest has drained a queue if the answers before it took this many times as long as its own.
+const DRAINED: f64 = 1.25;
 /// Other hosts' figures beyond these make no sense.
 const MOST_ANSWERS: f64 = 1e6;
 const LEAST_SHARE: f64 = -30.0;
@@ -79,6 +86,13 @@ pub(crate) struct Floor {
     rests: Rests,
     /// The last rest in which this host had answers, and their latency.
     rested: (u128, Mean),
+    /// The last two rests that were judged, each with its latency and what was allowed then. A path may have changed amid
+    /// the later one.
+    former: [Option<(f64, f64)>; 2],
+    /// The mean latency when the last rest began. None once that rest has been judged.
+    before_rest: Option<f64>,
+    /// Outside rests.
+    mean_seconds: f64,
     /// Of the answers that this host and others have lately had.
     slowdown: Mean,
     news: News,
@@ -134,7 +148,7 @@ impl Floor {
         match (self.rests.phase(sent_at), self.rested.1.get()) {
             ((rest, Phase::Rested), _) => {
                 if rest > self.rested.0 {
-                    self.rested = (rest, Mean::default());
+                    (self.rested, self.before_rest) = ((rest, Mean::default()), Some(self.mean_seconds));
                 }
                 self.rested.1.add(seconds.ln(), 1.0);
             }
@@ -147,6 +161,7 @@ impl Floor {
 
     pub fn tick(&mut self, pace: Pace, greatest_window: f64) {
         self.rests.set_latency(pace.time_of_day, pace.mean_seconds);
+        self.follow_path(pace);
         let news = take(&mut self.news);
         let (kept, before) = (KEPT_WEIGHT / f64::from(1 + news.others), self.slowdown);
         self.slowdown = Mean {
@@ -160,6 +175,24 @@ impl Floor {
             self.allowed = (present * (PULL * lag + GAIN * self.error(pace)).exp()).min(needed).min(greatest_window);
             (self.allowed / needed).ln()
         });
+    }
+
+    /// Judges each rest as it ends.
+    fn follow_path(&mut self, pace: Pace) {
+        if self.rests.phase(pace.time_of_day + Duration::from_secs_f64(pace.mean_seconds)).1 != Phase::Working {
+            return;
+        }
+        self.mean_seconds = pace.mean_seconds;
+        let Some((before, rested)) = self.before_rest.take().zip(self.rested.1.get().map(f64::exp)) else { return };
+        let seconds = rested.min(pace.mean_seconds);
+        let is_path = before < DRAINED * seconds && seconds < LONGEST_SECONDS;
+        let shorter = self.former.into_iter().flatten().find(|(former, _)| is_path && seconds > LONGER_PATH * former);
+        if let Some((former, allowed)) = shorter {
+            self.allowed = self.allowed.max(allowed) * seconds / former;
+            // All that was measured or heard since has taken the path for a queue.
+            (self.slowdown, self.news, self.former) = Default::default();
+        }
+        self.former = [self.former[1], Some((seconds, self.allowed))];
     }
 
     /// Above zero, the array has room.

@@ -166,16 +166,9 @@ fn most_ticks_to_whole_floor(path_seconds: f64) -> usize {
 }
 
 #[test]
-fn a_longer_path_has_the_whole_floor_again() {
+fn a_longer_path_has_the_whole_floor_again_after_three_seconds() {
     let ticks = [0.02, 0.25].map(most_ticks_to_whole_floor);
-    assert!(ticks[0] <= 60 && ticks[1] <= 100, "{ticks:?}");
-}
-
-/// A known issue: the path passes for a queue until the next rest, and the floor then has far to grow.
-#[test]
-#[should_panic(expected = "misses the aim")]
-fn a_much_longer_path_has_the_whole_floor_again_after_three_seconds() {
-    assert!(most_ticks_to_whole_floor(0.25) <= 30, "it misses the aim");
+    assert!(ticks[0] <= 25 && ticks[1] <= 30, "{ticks:?}");
 }
 
 #[test]
