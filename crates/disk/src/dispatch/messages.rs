@@ -93,9 +93,9 @@ pub(crate) fn handle_question(table: &mut Table, from: Incarnation, tag: u64, lo
             Some(disk.and_then(|disk| still_working(disk, from, tag)).unwrap_or(Answer::NoSuchErrand))
         }
         (None, _) => Some(Answer::NotHere(None)),
-        (Some(disk), Question::Errand(_)) if errand::is_busy(disk) => Some(Answer::Working),
         (Some(disk), Question::Errand(asked)) => still_working(disk, from, tag).or_else(|| {
-            let answer = errand::run(disk, asked);
+            // Without room it is dropped, as its asker finds out by asking again.
+            let Some(answer) = errand::run(disk, asked) else { return Some(Answer::Working) };
             answer_later(disk, from, tag, async move |_| answer.await)
         }),
         (Some(disk), Question::Unsealed) => {

@@ -148,8 +148,11 @@ impl Admission {
             return Err(Throttled::HeavyWriter);
         }
         let ratio = (STOP - fullness) / (fullness - START);
+        // What is logged of other disks' inherited logs makes no room for this writer.
+        let part = log_bytes.max(memory.own.bytes()) as f64 / (memory.own.bytes() + memory.inherited.bytes()) as f64;
         // Past halfway the curve is flatter, so that the buffers take up a dip in logging and the writers don't.
-        allowance.seconds_per_byte = self.slowed.count() as f64 / (self.bytes_per_second() * ratio.max(ratio.cbrt()));
+        let bytes_per_second = self.bytes_per_second() * part.min(1.0) * ratio.max(ratio.cbrt());
+        allowance.seconds_per_byte = self.slowed.count() as f64 / bytes_per_second;
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! When, where and how fast. A mistake here costs only time.
 
 pub(crate) mod admission;
+pub(crate) mod errand_room;
 pub(crate) mod floor;
 pub(crate) mod forecast;
 pub(crate) mod membership;
@@ -8,3 +9,4 @@ pub(crate) mod memory;
 pub(crate) mod pacer;
 pub(crate) mod paths;
 pub(crate) mod peers;
+pub(crate) mod turns;

@@ -11,9 +11,9 @@
 //! a [`Floor`]. On a full array that adds little, and a host whose batch is late or awaited has a fixed share.
 
 use super::floor::{Floor, Pace};
+use super::turns::{Ticket, Turns};
 use crate::interface::message::FloorNews;
 use blockpool_block::{IdleLatency, Incarnation, Time};
-use futures::channel::oneshot;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -70,17 +70,6 @@ const MUCH_QUICKER: f64 = 4.0;
 const HUNG_LATENCIES: f64 = 10.0;
 const HUNG_AT_THE_LATEST: Duration = Duration::from_secs(1);
 
-/// Whose request goes first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Priority {
-    /// A guest, an operator or a shutdown waits for it.
-    Awaited,
-    /// A batch counts from its oldest write, and upkeep from now. So upkeep comes last, but never starves.
-    Since(Time),
-    /// It goes only while the host has no batch under way, and nobody waits.
-    Idle,
-}
-
 pub(crate) struct Pacer {
     pub idle: IdleLatency,
     floor: Floor,
@@ -94,9 +83,10 @@ pub(crate) struct Pacer {
     interval: Duration,
     /// The batches under way, by their oldest write.
     pub batches: BTreeSet<(Time, u64)>,
-    /// By ticket, each with its cost in ops.
-    queue: BTreeMap<(Priority, u64), (usize, oneshot::Sender<()>)>,
-    in_flight: BTreeMap<u64, (usize, Time)>,
+    /// Each ticket that is added must be given to `end`.
+    pub queue: Turns,
+    /// Each with its cost in ops.
+    in_flight: BTreeMap<Ticket, (usize, Time)>,
     window: f64,
     next_send: Time,
     /// When the gap before `next_send` began, and for how many ops it is.
@@ -210,15 +200,8 @@ impl Pacer {
         self.window.max(self.least_window()).max(if_late.min(CLUSTER_WINDOW))
     }
 
-    /// The receiver fires when the request may go. Each ticket must be given to `end`.
-    pub fn enqueue(&mut self, priority: Priority, ticket: u64, ops: usize) -> oneshot::Receiver<()> {
-        let (sender, receiver) = oneshot::channel();
-        self.queue.insert((priority, ticket), (ops, sender));
-        receiver
-    }
-
-    pub fn end(&mut self, priority: Priority, ticket: u64) {
-        self.queue.remove(&(priority, ticket));
+    pub fn end(&mut self, ticket: Ticket) {
+        self.queue.remove(ticket);
         self.in_flight.remove(&ticket);
     }
 
@@ -229,10 +212,10 @@ impl Pacer {
                 self.was_limited = true;
                 return;
             }
-            let ((_, ticket), (ops, sender)) = self.queue.pop_first().expect("the queue isn't empty");
-            self.leave_gap(now, ops);
-            self.in_flight.insert(ticket, (ops, now));
-            sender.send(()).ok();
+            let (ticket, request) = self.queue.take_next(self.is_idle()).expect("the queue isn't empty");
+            self.leave_gap(now, request.ops);
+            self.in_flight.insert(ticket, (request.ops, now));
+            request.go.send(()).ok();
         }
     }
 
@@ -271,9 +254,12 @@ impl Pacer {
         self.in_flight.retain(|_, (_, sent_at)| now.since(*sent_at) < hung_after);
     }
 
+    fn is_idle(&self) -> bool {
+        self.waiters == 0 && self.batches.is_empty()
+    }
+
     fn has_request(&self) -> bool {
-        let is_idle = self.waiters == 0 && self.batches.is_empty();
-        self.queue.keys().next().is_some_and(|(priority, _)| is_idle || *priority != Priority::Idle)
+        self.queue.has_next(self.is_idle())
     }
 
     fn has_room(&self, now: Time) -> bool {
@@ -318,6 +304,9 @@ impl Pacer {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::policy::turns::{Awaited, Request, Work};
+    use blockpool_block::DiskId;
+    use futures::channel::oneshot;
 
     #[test]
     fn the_many_late_answers_after_an_outage_slow_the_pace_no_more_than_eight_times() {
@@ -339,10 +328,11 @@ mod tests {
         }
         let mut in_flight_at = |now: Time, since: Time| {
             pacer.batches = [(since, 0)].into();
-            let _receivers: Vec<_> = (0..20).map(|ticket| pacer.enqueue(Priority::Since(since), ticket, 1)).collect();
+            let request = || Request { work: Work::Batch(since), ops: 1, go: oneshot::channel().0 };
+            (0..20).for_each(|number| pacer.queue.add((DiskId(0), number), request(), Awaited::default()));
             (0..200).for_each(|millis| pacer.release(now + Duration::from_millis(millis)));
             let in_flight = pacer.in_flight.len();
-            (0..20).for_each(|ticket| pacer.end(Priority::Since(since), ticket));
+            (0..20).for_each(|number| pacer.end((DiskId(0), number)));
             in_flight
         };
         assert!(in_flight_at(now + interval, now) <= 3);

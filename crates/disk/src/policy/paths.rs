@@ -4,10 +4,14 @@
 //! requests take a *detour* through it until the stuck request returns. A host hedges at most twice a second, and takes no
 //! such detour while its own path gives slow answers. So an array that is slow for everybody gets hardly any more to do.
 //!
+//! A request that has no path left *searches*: it goes at once to a helper that the host hasn't tried lately. A refusal
+//! costs the array nothing, so that is no hedge.
+//!
 //! A *race* tells whether the own path alone is slow: a new request goes both ways at once. If helpers keep winning by far,
 //! that begins a detour too (journal/any-path-to-the-array.md).
 
 use blockpool_block::{Incarnation, Time};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A request is hedged after this long. A batch is cut within 5 s, so it is still logged within 10 s (P35).
@@ -27,6 +31,8 @@ pub(crate) const RETRY_FAILED_AFTER: Duration = Duration::from_secs(6);
 const RETRY_HUNG_AFTER: Duration = Duration::from_secs(60);
 /// On a detour, a request also goes by the own path once it has been sent through this many helpers in vain.
 const HELPERS_BEFORE_OWN: usize = 3;
+/// A host searches among this many helpers at a time. If all of them refuse, the trouble is probably everybody's.
+const MOST_SEARCHED: usize = 6;
 /// The gap after a race, unless a helper has won it by far.
 const RACE_EVERY: Duration = Duration::from_secs(4);
 /// By far is this many times as quickly as the own path's last slow answer.
@@ -41,6 +47,9 @@ pub(crate) struct Paths {
     stuck: u32,
     /// The last that answered first.
     usual_helper: Option<Incarnation>,
+    helped_at: Time,
+    /// When each was asked in a search since a helper last answered, and whether it has refused.
+    searched: BTreeMap<Incarnation, (Time, bool)>,
     /// Hedges go to each helper in turn, whichever request they are for.
     turn: usize,
     last_hedge_at: Option<Time>,
@@ -75,13 +84,37 @@ pub(crate) struct Tries {
     began: Time,
     sent: Vec<Path>,
     is_race: bool,
+    /// When a helper last failed it.
+    refused_at: Time,
     /// Those of them that have neither answered nor failed.
     pub waiting: Vec<Path>,
 }
 
 impl Tries {
     pub fn new(now: Time) -> Tries {
-        Tries { began: now, sent: Vec::new(), is_race: false, waiting: Vec::new() }
+        Tries { began: now, sent: Vec::new(), is_race: false, refused_at: now, waiting: Vec::new() }
+    }
+
+    /// The first helper that it was given has not been asked after all.
+    pub fn take_back_helper(&mut self) {
+        self.is_race = false;
+        self.sent.retain(|path| *path == Path::Own);
+        self.waiting.retain(|path| *path == Path::Own);
+    }
+
+    /// Time in this host's own queue casts doubt on no path.
+    pub fn leave_queue(&mut self, now: Time) {
+        if self.sent.is_empty() {
+            self.began = now;
+        }
+    }
+
+    fn add(&mut self, path: Path) -> Path {
+        if !self.sent.contains(&path) {
+            self.sent.push(path);
+        }
+        self.waiting.push(path);
+        path
     }
 
     fn has_failed(&self, path: Path) -> bool {
@@ -106,16 +139,21 @@ impl Paths {
         // Once a detour's time is up, requests go both ways, so that no guest waits for the trial.
         let is_trial = self.detour.as_ref().is_some_and(|it| tries.began >= it.until) && tries.sent == [Path::Own];
         let is_in_doubt = now >= tries.began + SILENCE || tries.has_failed(Path::Own) || is_trial;
-        let path = match self.detour(now).is_none() && !tries.sent.contains(&Path::Own) {
+        let path = match self.is_own_next(now, tries) {
             true => Path::Own,
             false if tries.waiting.is_empty() || is_in_doubt => self.usual(now, tries, helpers())?,
             false => self.race(now, tries, helpers)?,
         };
-        if !tries.sent.contains(&path) {
-            tries.sent.push(path);
-        }
-        tries.waiting.push(path);
-        Some(path)
+        Some(tries.add(path))
+    }
+
+    /// The same for a request that waits for room among the host's errands.
+    pub fn next_in_queue(&self, now: Time, tries: &mut Tries) -> Option<Path> {
+        self.is_own_next(now, tries).then(|| tries.add(Path::Own))
+    }
+
+    fn is_own_next(&self, now: Time, tries: &Tries) -> bool {
+        self.detour(now).is_none() && !tries.sent.contains(&Path::Own)
     }
 
     /// A request that has nowhere else to go is no hedge, so it goes to the usual helper at once.
@@ -125,7 +163,41 @@ impl Paths {
             return (!tries.sent.contains(&Path::Own)).then_some(Path::Own);
         };
         let has_no_own = self.is_own_lost(now) || tries.has_failed(Path::Own) || tries.sent.is_empty();
-        if has_no_own && !tries.sent.contains(&usual) { Some(usual) } else { self.hedge(now, tries, &helpers) }
+        let has_recovered = tries.waiting.is_empty() && self.helped_at >= tries.refused_at + HEDGE_EVERY;
+        if has_no_own && (!tries.sent.contains(&usual) || has_recovered) {
+            return Some(usual);
+        }
+        self.search(now, tries, &helpers).or_else(|| self.hedge(now, tries, &helpers))
+    }
+
+    fn search(&mut self, now: Time, tries: &Tries, helpers: &[Incarnation]) -> Option<Path> {
+        self.searched.retain(|_, (asked_at, _)| now < *asked_at + FORGET_HEDGES_AFTER);
+        if !tries.waiting.is_empty() || self.searched.len() >= MOST_SEARCHED {
+            return None;
+        }
+        let is_tried = |helper| self.searched.contains_key(&helper) || tries.sent.contains(&Path::Through(helper));
+        let (turn, helper) = self.in_turn(helpers).find(|(_, helper)| !is_tried(*helper))?;
+        self.turn = turn + 1;
+        self.searched.insert(helper, (now, false));
+        Some(Path::Through(helper))
+    }
+
+    /// Whether some request's search may still find a helper, which then serves the others too.
+    pub fn is_searching(&self, now: Time) -> bool {
+        self.searched.values().any(|(asked_at, has_refused)| !has_refused && now < *asked_at + FORGET_HEDGES_AFTER)
+    }
+
+    fn in_turn(&self, helpers: &[Incarnation]) -> impl Iterator<Item = (usize, Incarnation)> {
+        (self.turn..self.turn + helpers.len()).map(|turn| (turn, helpers[turn % helpers.len()]))
+    }
+
+    /// This path has failed the request, or refused it.
+    pub fn handle_failure(&mut self, now: Time, tries: &mut Tries, path: Path) {
+        tries.waiting.retain(|waiting| *waiting != path);
+        if let Path::Through(helper) = path {
+            tries.refused_at = now;
+            self.searched.entry(helper).and_modify(|(_, has_refused)| *has_refused = true);
+        }
     }
 
     fn race(&mut self, now: Time, tries: &mut Tries, helpers: impl FnOnce() -> Vec<Incarnation>) -> Option<Path> {
@@ -159,8 +231,7 @@ impl Paths {
         let path = if !tries.sent.contains(&Path::Own) && tries.sent.len() >= helpers.len().min(HELPERS_BEFORE_OWN) {
             Path::Own
         } else {
-            let mut in_turn = (self.turn..self.turn + helpers.len()).map(|turn| (turn, helpers[turn % helpers.len()]));
-            let (turn, helper) = in_turn.find(|(_, helper)| !taken.contains(&Path::Through(*helper)))?;
+            let (turn, helper) = self.in_turn(helpers).find(|(_, helper)| !taken.contains(&Path::Through(*helper)))?;
             self.turn = turn + 1;
             Path::Through(helper)
         };
@@ -184,7 +255,8 @@ impl Paths {
             self.note_own_answer(now, tries.began);
             return false;
         };
-        (self.usual_helper, self.vain_hedges) = (Some(helper), 0);
+        (self.usual_helper, self.helped_at, self.vain_hedges) = (Some(helper), now, 0);
+        self.searched.clear();
         let is_only_slow = tries.waiting.contains(&Path::Own) && now < self.slow_until;
         let is_from_race = is_only_slow && tries.is_race && self.wins >= WINS_FOR_A_DETOUR;
         let begins = tries.sent.contains(&Path::Own) && (is_from_race || !is_only_slow) && self.detour(now).is_none();

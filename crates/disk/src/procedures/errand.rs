@@ -3,6 +3,7 @@
 use super::ask::REPEAT_AFTER;
 use crate::interface::head::Head;
 use crate::interface::message::{Answer, Errand, LogId, MESSAGE_BLOCKS, Message, Question};
+use crate::policy::errand_room::Load;
 use crate::policy::paths::SILENCE;
 use crate::runtime::signal::Finally;
 use crate::state::disk::Disk;
@@ -22,12 +23,6 @@ pub(crate) const NO_DISK: DiskId = DiskId(u64::MAX);
 const PROBE: &str = "probe";
 
 const MESSAGE_BYTES: usize = MESSAGE_BLOCKS * BLOCK_BYTES;
-/// What a helper has at the array for others. At 5 ms a request that is 3 GB a second, and it is all that a hung mount holds.
-const MOST_HELD_BYTES: usize = 16 << 20;
-/// A small request counts as this much, since it takes a thread all the same.
-const LEAST_HELD_BYTES: usize = 64 << 10;
-/// A helper that has dropped an errand this often is full, or out of reach.
-const MOST_SENDS: usize = 3;
 
 /// Whether the array has answered. Any other failure may be the path's.
 pub(super) fn is_answer(result: &FolderResult) -> bool {
@@ -68,11 +63,11 @@ pub(super) async fn send(shared: &Shared, disk: DiskId, helper: Incarnation, err
     Some(Answer::Folder(Ok(FolderReply::Bytes(Payload::join(&parts)))))
 }
 
-/// The errand is sent again only when the helper says that it lacks it. Silence is held against nobody, since these
-/// messages queue behind the pool's.
+/// The errand is sent again whenever the helper says that it lacks it: a full helper has not failed. Silence is held
+/// against nobody, since these messages queue behind the pool's.
 async fn exchange(shared: &Shared, disk: DiskId, helper: Incarnation, errand: &Errand) -> Option<Answer> {
     let (io, log) = (&shared.io, LogId { disk, epoch: Epoch { number: 0, nonce: 0 } });
-    'sends: for _ in 0..MOST_SENDS {
+    'sends: loop {
         // With a new tag, what the helper has said of the last one can't end this one.
         let (tag, mut heard_at) = (io.serial(), io.now());
         io.send(helper, Message::Ask { tag, log, question: Question::Errand(errand.clone()) });
@@ -87,28 +82,28 @@ async fn exchange(shared: &Shared, disk: DiskId, helper: Incarnation, errand: &E
             }
         }
     }
-    None
 }
 
-/// Whether this host holds so much for others that it takes no further errand for now.
-pub(crate) fn is_busy(shared: &Shared) -> bool {
-    shared.errand_bytes.get() >= MOST_HELD_BYTES
+/// A long read is sent in parts, one after another.
+pub(super) fn load_of(disk: DiskId, errand: &Errand) -> Load {
+    Load::of(disk, errand, bytes_of(errand).unwrap_or(0).min(MESSAGE_BYTES))
 }
 
-/// The helper's side. It passes nothing on, and says nothing of its own failures. The errand counts as held from now until
-/// the array has answered, also if its asker has gone.
-pub(crate) fn run(disk: &Disk, errand: Errand) -> impl Future<Output = Answer> + use<> {
+/// The helper's side. It passes nothing on, and says nothing of its own failures. The errand holds its room from now until
+/// the array has answered, also if its asker has gone. None if there is no room.
+pub(crate) fn run(disk: &Disk, errand: Errand) -> Option<impl Future<Output = Answer> + use<>> {
     let (shared, (answer, answered)) = (disk.shared(), oneshot::channel());
-    let is_able = !disk.is_path_lost();
-    if let Some(bytes) = bytes_of(&errand).filter(|bytes| is_able && *bytes <= MESSAGE_BYTES) {
-        let bytes = bytes.max(LEAST_HELD_BYTES);
-        shared.errand_bytes.update(|held| held + bytes);
+    if !disk.is_path_lost() && bytes_of(&errand).is_some_and(|bytes| bytes <= MESSAGE_BYTES) {
+        let load = load_of(disk.id(), &errand);
+        if !shared.errands_taken.borrow_mut().take(load) {
+            return None;
+        }
         disk.io.detach(async move {
-            let _release = Finally(|| shared.errand_bytes.update(|held| held - bytes));
+            let _release = Finally(|| shared.errands_taken.borrow_mut().give_back(None, load));
             perform(&shared, errand).await.map(|found| answer.send(found));
         });
     }
-    async { answered.await.unwrap_or(Answer::NotHere(None)) }
+    Some(async { answered.await.unwrap_or(Answer::NotHere(None)) })
 }
 
 /// None for what no host has another do, and for what makes no sense.

@@ -26,6 +26,7 @@ mod own_reads;
 mod records;
 mod rollbacks;
 mod saves;
+mod shares;
 mod shutdown;
 mod snapshots;
 mod succession;

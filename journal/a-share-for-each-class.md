@@ -1,0 +1,38 @@
+# A share for each class
+
+## Problem
+
+Several queues served one class until it was empty. Under load it never was. So [flushes kept a neighbour unlogged](bugs/durable-flushes-keep-neighbour-unlogged.md),
+[a backlog kept a write-through guest waiting](bugs/write-through-guest-hangs-beside-backlog.md), and [reads kept logging from a helper](bugs/busy-helper-strands-logging.md).
+
+## The rule
+
+Whatever is shared gives each class a share, and a class without work leaves its share to the others.
+
+The pacer (`policy/turns.rs`) gives 16 parts to what is awaited, 16 to batches, 8 to an awaited write-back, 4 to commands and sweeps, and 1 to jobs.
+Batches go oldest first. In the other classes the disks take turns, so a light guest's flush doesn't wait behind all of a heavy one's. The parts are reasoned, and were not searched for.
+
+## Options
+
+| | Result |
+|---|---|
+| Let a late batch count as awaited | Not built. A backlog would then starve every flush |
+| Stamp a job once, at its start | Not built. It still waits for the whole backlog once, which may be 200 s |
+| Equal shares for the awaited, awaited write-backs and due batches | A trial. No block lost where 57 were, and the write-through write took 3 s for 39. Upkeep still starved |
+| **Five classes, read anew whenever a disk's waiters change** | No block lost, and 2 s |
+| Helpers: a queue for each helper at the asker | Not built. A request that waits for 2 s is in doubt, so it would stand in several queues and be read several times |
+| Helpers: a queue at the helper | Not built. It needs a new message, and holds the writes' bytes |
+| **Helpers: one queue at the asker, before a helper is chosen** | 5,000 reads at once all end, at the array's pace, with under 10% more requests |
+
+**A wrong guess.** With the shares, a heavy writer stalled for 2.1 s after a neighbour's death, and its test allows 2. We suspected the commands' share: with 1 to 16 parts the stall was 1.9 to 2.0 s, and with a quarter of a part 1.1 s.
+A trace showed that to be luck. The writer was let in at the pace of all the host's logging, half of which went to the orphan's log and made no room for it. So its buffers ran full. It now gets only its own logs' part, and stalls for 1.1 s.
+
+## Every queue with priorities
+
+| Queue | Verdict |
+|---|---|
+| The pacer's classes | Was strict. Has shares |
+| Batches within the pacer | Oldest first, and each batch ages. Sound |
+| The pacer's idle class | Starves by design. Only fingerprinting uses it |
+| A helper's room | Was one for all. Has halves, and a part for each folder. Several askers that fill one helper take their chances with each repeat, and hedge after 2 s |
+| Hedges | Two a second, by chance. Requests that a helper has dropped or refused no longer need one |
