@@ -44,6 +44,8 @@ enum Part {
 #[derive(Default)]
 pub struct ArrayWatch {
     probes_parts: bool,
+    /// How many directories the host had taken for the array when these probes and requests were sent.
+    mounts: u64,
     next_check: Time,
     marker: Target,
     marker_trouble: Option<Trouble>,
@@ -134,6 +136,13 @@ impl ArrayWatch {
 
     pub fn handle_cancel(&mut self, tag: u64) {
         self.requests.remove(&tag);
+    }
+
+    /// What is stuck in a former mount says nothing of the present one.
+    pub fn handle_mounts(&mut self, mounts: u64) {
+        if std::mem::replace(&mut self.mounts, mounts) != mounts {
+            (self.room, self.parts, self.requests) = Default::default();
+        }
     }
 
     /// The probes to send now. `in_use` gives those of the parts that this host's clients depend on.
@@ -265,6 +274,23 @@ mod tests {
         };
         assert_eq!(after(FolderError::Missing), None);
         assert_eq!(after(FolderError::Full), Some(Trouble::Failing("the array is full".into())));
+    }
+
+    #[test]
+    fn what_is_stuck_in_a_former_mount_is_forgotten_and_the_new_one_is_probed() {
+        let (mut watch, disk) = (ArrayWatch::new(true), DiskId(1));
+        let probes_folder = |watch: &mut ArrayWatch, now| {
+            let probes = watch.poll_probes(now, || vec![Probe::Folder(disk)]);
+            watch.handle_probed(now, &Probe::Marker, &Probed::Volume(Ok(())));
+            probes.contains(&Probe::Folder(disk))
+        };
+        let after = |intervals| Time::default() + PART_INTERVAL * intervals;
+        watch.handle_folder_request(after(0), 1, &FolderOp::ReadHead { disk });
+        assert_eq!([0, 1, 2].map(|it| probes_folder(&mut watch, after(it))), [false, true, false]);
+        assert_eq!(watch.health(after(2)).folders[&disk], Trouble::Hung);
+        watch.handle_mounts(1);
+        assert_eq!(watch.health(after(2)), ArrayHealth::default());
+        assert_eq!([3, 4].map(|it| probes_folder(&mut watch, after(it))), [false, true]);
     }
 
     #[test]
