@@ -1,7 +1,7 @@
 //! Keeps a host from taking a copy of the array for the array (R19).
 
 use blockpool_array::notices::Notices;
-use blockpool_array::{Array, Others, Sighting};
+use blockpool_array::{Array, Others, Quorum, Sighting};
 use blockpool_block::{Incarnation, Sight, VisitId};
 use blockpool_cluster::etcd::{Etcd, HostEntry, LiveHost, Roster};
 use blockpool_cluster::links::HostClient;
@@ -60,7 +60,7 @@ impl Asker {
         array.compare_new_mounts(self.clone());
     }
 
-    async fn ask(&self, visit: VisitId) -> Sighting {
+    async fn ask(&self, visit: VisitId, quorum: Quorum) -> Sighting {
         let (deadline, roster) = (Instant::now() + ANSWER_WITHIN, self.roster.get());
         let mut others = match roster.map(|roster| roster.borrow().hosts.clone()) {
             Some(hosts) => hosts,
@@ -80,7 +80,10 @@ impl Asker {
             };
             async move { (id, timeout_at(deadline, call).await) }
         };
-        let mut answers = FuturesUnordered::from_iter(others.into_iter().take(ASKED_AT_ONCE).map(ask));
+        // A start leaves a visit, which absent hosts will follow.
+        let needs_all = quorum == Quorum::EveryHost && roster.is_some();
+        let asked = if needs_all { others.len() } else { ASKED_AT_ONCE };
+        let mut answers = FuturesUnordered::from_iter(others.into_iter().take(asked).map(ask));
         let mut sights = Vec::new();
         while let Some((id, answer)) = answers.next().await {
             match answer.ok().flatten() {
@@ -94,14 +97,21 @@ impl Asker {
         }
         if sights.contains(&Some(Sight::Confirmed)) {
             Sighting::Confirmed
-        } else if sights.contains(&None) {
+        } else if sights.contains(&None) || needs_all && !self.are_all_hosts(&parties).await {
             Sighting::Silence
-        } else if sights.contains(&Some(Sight::Seen)) {
+        } else if sights.contains(&Some(Sight::Seen)) || needs_all {
             *self.agreed_with() = parties;
             Sighting::Agreed
         } else {
             Sighting::NobodyKnows
         }
+    }
+
+    /// Whether every other host is among them, off or forgotten.
+    async fn are_all_hosts(&self, witnesses: &HashSet<Incarnation>) -> bool {
+        let is_excused = |host: &HostEntry| host.name == self.name || host.retired || host.powered_off;
+        let Ok(Ok(hosts)) = timeout(ANSWER_WITHIN, self.etcd.hosts()).await else { return false };
+        hosts.iter().all(|host| is_excused(host) || witnesses.contains(&host.id))
     }
 
     fn agreed_with(&self) -> MutexGuard<'_, HashSet<Incarnation>> {
@@ -114,29 +124,14 @@ impl Asker {
 }
 
 impl Others for Asker {
-    fn look_for(&self, trial: VisitId) -> Sighting {
+    fn look_for(&self, trial: VisitId, quorum: Quorum) -> Sighting {
         let (asker, (sender, answer)) = (self.clone(), std::sync::mpsc::channel());
-        self.runtime.spawn(async move { sender.send(asker.ask(trial).await) });
-        answer.recv_timeout(2 * ANSWER_WITHIN).unwrap_or(Sighting::Silence)
+        self.runtime.spawn(async move { sender.send(asker.ask(trial, quorum).await) });
+        answer.recv_timeout(3 * ANSWER_WITHIN).unwrap_or(Sighting::Silence)
     }
 
     fn has_newcomer(&self) -> bool {
         self.roster.get().is_some_and(|roster| roster.borrow().hosts.iter().any(|host| self.is_newcomer(host)))
-    }
-
-    fn may_lack_a_host(&self) -> bool {
-        // A start leaves a visit, which absent hosts will follow.
-        if self.roster.get().is_none() {
-            return false;
-        }
-        let (etcd, (sender, answer)) = (self.etcd.clone(), std::sync::mpsc::channel());
-        self.runtime.spawn(async move {
-            let both = async { tokio::try_join!(etcd.hosts(), etcd.members()) };
-            let (hosts, members) = timeout(ANSWER_WITHIN, both).await.ok()?.ok()?;
-            let is_member = |host: &HostEntry| members.iter().any(|live| live.member.id == host.id);
-            sender.send(hosts.iter().any(|host| !host.retired && !host.powered_off && !is_member(host))).ok()
-        });
-        answer.recv_timeout(ANSWER_WITHIN).unwrap_or(true)
     }
 
     fn visits(&self) -> Vec<VisitId> {

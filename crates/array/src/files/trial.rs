@@ -27,14 +27,21 @@ pub enum Sighting {
     Silence,
 }
 
+/// Who must see a trial file that no host confirms or denies. Anything less is [`Sighting::Silence`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Quorum {
+    /// The members that have an array.
+    ThoseWhoCanTell,
+    /// All that are neither off nor forgotten, since one that is away or has no mount may come back with the array.
+    EveryHost,
+}
+
 /// The other running hosts.
 pub trait Others: Send + Sync {
     /// It may block.
-    fn look_for(&self, trial: VisitId) -> Sighting;
+    fn look_for(&self, trial: VisitId, quorum: Quorum) -> Sighting;
     /// Whether a host runs that had no part in the last [`Sighting::Agreed`].
     fn has_newcomer(&self) -> bool;
-    /// Unless every host is known to be a member, off or forgotten. It may block.
-    fn may_lack_a_host(&self) -> bool;
     /// For each, the latest visit that etcd had when it started.
     fn visits(&self) -> Vec<VisitId>;
 }
@@ -116,7 +123,9 @@ impl Trials {
     pub fn hold(&self, directory: &Directory) -> io::Result<Sighting> {
         let Some(others) = self.others.get() else { return Ok(Sighting::NobodyKnows) };
         let trial = VisitId(rand::random());
-        let sighting = directory.write_new(&visit_file(trial), &[]).map(|()| match others.look_for(trial) {
+        let is_doubted = self.is_copy(directory) || may_be_other_folder(directory);
+        let quorum = if is_doubted { Quorum::EveryHost } else { Quorum::ThoseWhoCanTell };
+        let sighting = directory.write_new(&visit_file(trial), &[]).map(|()| match others.look_for(trial, quorum) {
             // An array that has lost the file meanwhile would be refused for as long as etcd or a host is away.
             Sighting::Denied if !has_visit(directory, trial).unwrap_or(false) => Sighting::Silence,
             sighting => sighting,
@@ -124,7 +133,16 @@ impl Trials {
         _ = directory.remove(&visit_file(trial));
         let sighting = sighting.map(|sighting| match sighting {
             Sighting::Confirmed | Sighting::Denied => sighting,
-            _ => weigh(sighting, directory, self.is_copy(directory), &**others),
+            _ => {
+                // A daemon has started in this very directory, so all hosts follow it, also those that can't say so
+                // now. A replica that is being refreshed gets that visit too, so it settles no doubt.
+                let has_new_visit = has_new_visit(directory, &others.visits()).unwrap_or(false);
+                if sighting == Sighting::Silence && has_new_visit && !is_doubted {
+                    Sighting::Confirmed
+                } else {
+                    sighting
+                }
+            }
         });
         match sighting {
             Ok(answer @ (Sighting::Confirmed | Sighting::Agreed | Sighting::Denied)) => self.settle(directory, answer),
@@ -136,19 +154,7 @@ impl Trials {
     }
 }
 
-/// For a trial that nobody has confirmed or denied.
-fn weigh(sighting: Sighting, directory: &Directory, was_denied: bool, others: &dyn Others) -> Sighting {
-    let has_new_visit = has_new_visit(directory, &others.visits()).unwrap_or(false);
-    let is_doubted = was_denied || may_be_other_folder(directory);
-    let is_open = sighting == Sighting::Silence || is_doubted && others.may_lack_a_host();
-    match (is_open, has_new_visit) {
-        (false, _) => sighting,
-        (true, false) => Sighting::Silence,
-        // A daemon has started in this very directory, so all hosts follow it, also those that can't say so now.
-        (true, true) => Sighting::Confirmed,
-    }
-}
-
+/// Whether it differs from the directory that it has replaced, or that is still being found out.
 pub(super) fn may_be_other_folder(directory: &Directory) -> bool {
     let Some(Comparison { began, differs, has_other_marker, .. }) = &directory.comparison else { return false };
     differs.get().copied().unwrap_or_else(|| *has_other_marker || began.elapsed() < FORMER_ANSWERS_WITHIN)

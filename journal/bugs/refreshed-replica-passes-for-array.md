@@ -1,0 +1,11 @@
+# refreshed-replica-passes-for-array
+
+**Found** by a model that tested the array.
+
+**How it shows.** A mount fails over to a replica that is still being refreshed, and a host that can't be reached starts on the array. Durable flushes are then answered from the replica.
+
+**Cause.** That host's visit reached the replica, and counted as proof that it had started there.
+
+**Fix.** A visit settles nothing in [a doubted directory](../a-doubted-directory.md).
+
+**Test.** `regressions/going_back/refreshed-replica-passes-for-array`, which CI leaves out, and `a_replica_answers_nothing_even_once_it_has_a_later_visit`.
