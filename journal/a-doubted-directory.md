@@ -13,6 +13,8 @@ A doubted directory is cleared by a host that has the array, or by every host th
 
 Two things had to follow. A lone survivor's verdict is now kept, or each of its reads would take a trial. And a host that refuses its mount point still says if it sees a trial file there, or two such hosts would wait for each other.
 
+The first version never let a visit count in such a directory, even after all hosts had agreed on it. `dead-newcomer-stops-logging` failed, and so a doubt now ends with the trial that clears it.
+
 ## What it costs
 
 - After a failover to a replica while a host is away, reads wait too, and not only writes, until that host is back or reported off.

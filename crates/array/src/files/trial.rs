@@ -83,6 +83,12 @@ impl Trials {
         self.copy.is_on(directory)
     }
 
+    /// Whether it may be a copy, and no trial has ever cleared it.
+    pub fn is_doubted(&self, directory: &Directory) -> bool {
+        let is_cleared = || self.confirmed.is_on(directory) || self.agreed.is_on(directory);
+        self.is_copy(directory) || may_be_other_folder(directory) && !is_cleared()
+    }
+
     pub fn settle(&self, directory: &Directory, sighting: Sighting) {
         self.confirmed.set(directory, sighting == Sighting::Confirmed);
         self.agreed.set(directory, sighting == Sighting::Agreed);
@@ -123,8 +129,8 @@ impl Trials {
     pub fn hold(&self, directory: &Directory) -> io::Result<Sighting> {
         let Some(others) = self.others.get() else { return Ok(Sighting::NobodyKnows) };
         let trial = VisitId(rand::random());
-        let is_doubted = self.is_copy(directory) || may_be_other_folder(directory);
-        let quorum = if is_doubted { Quorum::EveryHost } else { Quorum::ThoseWhoCanTell };
+        let may_be_copy = self.is_copy(directory) || may_be_other_folder(directory);
+        let quorum = if may_be_copy { Quorum::EveryHost } else { Quorum::ThoseWhoCanTell };
         let sighting = directory.write_new(&visit_file(trial), &[]).map(|()| match others.look_for(trial, quorum) {
             // An array that has lost the file meanwhile would be refused for as long as etcd or a host is away.
             Sighting::Denied if !has_visit(directory, trial).unwrap_or(false) => Sighting::Silence,
@@ -137,7 +143,7 @@ impl Trials {
                 // A daemon has started in this very directory, so all hosts follow it, also those that can't say so
                 // now. A replica that is being refreshed gets that visit too, so it settles no doubt.
                 let has_new_visit = has_new_visit(directory, &others.visits()).unwrap_or(false);
-                if sighting == Sighting::Silence && has_new_visit && !is_doubted {
+                if sighting == Sighting::Silence && has_new_visit && !self.is_doubted(directory) {
                     Sighting::Confirmed
                 } else {
                     sighting
