@@ -321,7 +321,9 @@ impl Errand<'_> {
         let name = &self.disk.name;
         if is_hopeless || self.is_overdue() {
             let wait = self.operator.wait_for(trouble).await?;
-            bail!("disk {name} is {}; {}", wait.cause(), wait.next_step(name));
+            let is_reopen = matches!(self.command, Command::Survey | Command::Reopen(_));
+            let next_step = if is_reopen { wait.next_step_after_reopen(name) } else { wait.next_step(name) };
+            bail!("disk {name} is {}; {next_step}", wait.cause());
         }
         self.explain(format!("a disk waits because {trouble}"));
         Ok(())

@@ -91,6 +91,17 @@ impl Wait {
         }
     }
 
+    /// For a trouble that a reopen itself has met.
+    pub fn next_step_after_reopen(&self, disk: &str) -> String {
+        match self.trouble {
+            Trouble::Damaged(_) => format!(
+                "its folder has no state to go on from, so put the right files back; or get it from a snapshot of the \
+                 array with `blockpool disk restore {disk} --from FOLDER --as NAME`, and then delete this one"
+            ),
+            _ => self.next_step(disk),
+        }
+    }
+
     pub fn next_step(&self, disk: &str) -> String {
         let reopen = format!("`blockpool disk reopen {disk}` says what going on without them would lose");
         match &self.trouble {
