@@ -254,6 +254,18 @@ tests:
           - exp_labels: {severity: warning, job: blockpool, instance: a}
             exp_annotations: {summary: "Clients of a are getting I/O errors"}
 
+  - interval: 30s
+    input_series:
+      - {series: 'blockpool_request_errors_total{job="blockpool", instance="a"}', values: 0 0 1x30}
+      - {series: 'blockpool_disks_with_failed_reads{job="blockpool", instance="a"}', values: 0 0 1x19 0x10}
+    alert_rule_test:
+      - alertname: BlockpoolRequestErrors
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: blockpool, instance: a}
+            exp_annotations: {summary: "Clients of a are getting I/O errors"}
+      - {alertname: BlockpoolRequestErrors, eval_time: 13m, exp_alerts: []}
+
   - interval: 1m
     input_series:
       - {series: 'blockpool_image_blocks_mismatched_total{job="blockpool", instance="a"}', values: 0x5 1x60}

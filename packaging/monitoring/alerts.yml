@@ -142,8 +142,9 @@ groups:
         annotations:
           summary: "Writes on {{ $labels.instance }} have outrun the array for 15 minutes"
 
+      # A VM that is paused by its first error has no second.
       - alert: BlockpoolRequestErrors
-        expr: rate(blockpool_request_errors_total[1m]) > 0
+        expr: rate(blockpool_request_errors_total[1m]) > 0 or blockpool_disks_with_failed_reads > 0
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -197,6 +197,8 @@ impl Snapshot {
             |disk: &DiskStatus| has(disk, Role::Candidate) || has(disk, Role::Sealed) || disk.trouble.is_some();
         let help = "Disks whose files are damaged, missing or older than they were";
         page.gauge("damaged_disks", help, count(&is_damaged) as f64)?;
+        let help = "Disks of which a read has failed in the last ten minutes";
+        page.gauge("disks_with_failed_reads", help, count(&|disk| disk.has_failed_reads) as f64)?;
         let states = [
             ("serving", count(&|disk| has(disk, Role::Owner) && !waits(disk))),
             ("recovering", count(&|disk| !has(disk, Role::Owner) && !waits(disk) && recovers(disk))),
