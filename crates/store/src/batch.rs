@@ -369,6 +369,19 @@ pub(crate) async fn confirm(files: Files<'_, impl Io>, position: Position, is_ow
     if batch.is_whole(files).await? { Ok(()) } else { Err(Error::Damaged(file.name())) }
 }
 
+/// Whether this position fails [`confirm`] only for the epoch that wrote it, and only by one bad spot at its end. An
+/// old or torn segment is shorter, or lacks more.
+pub(crate) async fn has_bad_end(files: Files<'_, impl Io>, position: Position) -> Result<bool> {
+    let fails = async || confirm(files, position, true).await.is_err();
+    if files.length(FileId::of(position)).await? < position.bytes().end || !fails().await {
+        return Ok(false);
+    }
+    let batch = Batch::read(files, position).await?;
+    let read = blocks::read(files.through(&Afresh(files.io)), None, &batch.extents).await;
+    let bad = read.iter().filter(|(_, block)| block.is_err()).count() as u64;
+    Ok(bad <= blocks::RANGE_OF_DAMAGE && !batch.is_orphan(files).await? && fails().await)
+}
+
 /// The batches of a segment from this offset on, whole or not, of which either preamble is intact.
 pub(crate) async fn find_all(files: Files<'_, impl Io>, file: FileId, mut offset: u64) -> Result<Vec<Position>> {
     let (mut positions, mut length) = (Vec::new(), OP_BYTES);

@@ -12,6 +12,9 @@ use std::ops::Range;
 /// The longest read or write of a home volume.
 pub(crate) const HOME_BLOCKS: usize = READ_BYTES as usize / BLOCK_BYTES;
 
+/// The blocks that one bad stripe, or one bad record of ZFS, takes with it. A wider loss is taken for an old copy.
+pub(crate) const RANGE_OF_DAMAGE: u64 = 32;
+
 /// A block to be read, and the index of its result.
 struct Stored {
     slot: Slot,

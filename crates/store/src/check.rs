@@ -3,14 +3,16 @@
 use crate::afresh::Afresh;
 use crate::batch::{Batch, Side, are_there};
 use crate::blocks::{self, HOME_BLOCKS};
-use crate::error::{Result, unless_damaged};
+use crate::error::{Error, Result, unless_damaged};
 use crate::export::BLOCKS_AT_ONCE;
 use crate::extent::{Content, Extent};
-use crate::file::FileId;
+use crate::failed_reads::FailedReads;
+use crate::file::{File, FileId};
 use crate::files::{Files, side_by_side};
 use crate::io::{Io, Purpose};
 use crate::map::{Map, PageCache, Scan, Source, damaged_copies};
 use crate::named::Named;
+use crate::snapshot::Snapshot;
 use crate::view::View;
 use blockpool_block::{BlockAddr, BlockRange, FileName, Volume};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -18,6 +20,9 @@ use std::future::{Ready, ready};
 
 /// A report lists no more ranges than this.
 const LISTED_RANGES: usize = 1000;
+
+/// If reads fail in so many passes, and never alike in two that follow each other, the array is blamed.
+const PASSES: usize = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
@@ -29,6 +34,9 @@ pub struct Report {
     pub unreadable_blocks: u64,
     /// The first thousand ranges of them.
     pub unreadable: Vec<BlockRange>,
+    /// The first thousand ranges that read as zeros, but have data on the home volume. They fail drains until they are
+    /// written or trimmed again.
+    pub not_zeroed: Vec<BlockRange>,
     /// Those of which something needed is missing or wrong, also if another copy is intact. A power cut can leave
     /// the last batch so, until the next checkpoint.
     pub damaged_files: BTreeSet<FileName>,
@@ -50,23 +58,49 @@ impl Report {
         let volume = || view.home().map(|volume| volume.name.clone());
         self.damaged_files.extend(content.slot().map(|slot| slot.file.name()).or_else(volume));
         // Zeros are served without a read, whatever the volume holds.
-        if content != Content::ZEROS_AT_HOME {
-            self.add_unreadable(address..address + 1);
+        match content {
+            Content::ZEROS_AT_HOME => list(&mut self.not_zeroed, address..address + 1),
+            _ => self.add_unreadable(address..address + 1),
         }
     }
 
     fn add_unreadable(&mut self, range: BlockRange) {
         self.unreadable_blocks += range.end - range.start;
-        let has_room = self.unreadable.len() < LISTED_RANGES;
-        match self.unreadable.last_mut() {
-            Some(last) if last.end == range.start => last.end = range.end,
-            _ => self.unreadable.extend(has_room.then_some(range)),
-        }
+        list(&mut self.unreadable, range);
     }
 }
 
+fn list(ranges: &mut Vec<BlockRange>, range: BlockRange) {
+    let has_room = ranges.len() < LISTED_RANGES;
+    match ranges.last_mut() {
+        Some(last) if last.end == range.start => last.end = range.end,
+        _ => ranges.extend(has_room.then_some(range)),
+    }
+}
+
+/// A bad sector and an array that fails for a moment look the same. So a pass in which a read has failed is believed
+/// only if the one before has found the same, and the array has answered after each.
+async fn settled<F: Future<Output = Option<View>>>(
+    io: &impl Io,
+    view: &View,
+    snapshots: &[Snapshot],
+    latest: impl Fn() -> F,
+) -> Result<Report> {
+    let mut earlier = None;
+    for _ in 0..PASSES {
+        let watched = FailedReads::on(io);
+        let report = check_with_snapshots(view.files(&watched, Purpose::Upkeep), view, snapshots, &latest).await?;
+        view.files(io, Purpose::Upkeep).list().await?;
+        if report.is_clean() || !watched.has_any() || earlier.as_ref() == Some(&report) {
+            return Ok(report);
+        }
+        earlier = Some(report);
+    }
+    Err(Error::Array("other reads fail each time, so it can't be told whether anything is damaged".into()))
+}
+
 /// Reads all copies of the headers and of the map, and every live block, of the view and of its snapshots. It also
-/// compares a home volume with the map (D13). A read that the array fails counts as damage, as a bad sector must.
+/// compares a home volume with the map (D13). A read that keeps failing counts as damage, as a bad sector must.
 pub async fn check(io: &impl Io, view: &View) -> Result<Report> {
     check_in_use(io, view, at_rest).await
 }
@@ -82,11 +116,33 @@ pub async fn check_in_use<F: Future<Output = Option<View>>>(
     view: &View,
     latest: impl Fn() -> F,
 ) -> Result<Report> {
-    let files = view.files(io, Purpose::Upkeep);
+    settled(io, view, &view.description().snapshots, latest).await
+}
+
+/// An owner deletes a checkpoint's header, and its batches' segments, as soon as a later checkpoint counts. That may be
+/// seconds before it records the later one.
+async fn excuse_swept_files(files: Files<'_, impl Io>, view: &View, report: &mut Report) -> Result<()> {
+    if report.damaged_files.is_empty() || report.unreadable_blocks > 0 {
+        return Ok(());
+    }
+    let listed = files.list().await?;
+    if listed.iter().any(|file| matches!(file, File::Header(later) if *later > view.position() && !later.is_rescue())) {
+        view.own_files().filter(|it| !listed.contains(it)).for_each(|it| _ = report.damaged_files.remove(&it.name()));
+    }
+    Ok(())
+}
+
+async fn check_with_snapshots<F: Future<Output = Option<View>>>(
+    files: Files<'_, impl Io>,
+    view: &View,
+    snapshots: &[Snapshot],
+    latest: impl Fn() -> F,
+) -> Result<Report> {
     let mut report = check_one(files, view, None, latest).await;
+    excuse_swept_files(files, view, &mut report).await?;
     let mut sound = (report.unreadable_blocks == 0).then(|| view.clone());
     // Each has most in common with the next later one.
-    for snapshot in view.description().snapshots.iter().rev() {
+    for snapshot in snapshots.iter().rev() {
         let mut own = match unless_damaged(view.open_snapshot(files, snapshot).await)? {
             Some(view) => {
                 let own = check_one(files, &view, sound.as_ref(), at_rest).await;
@@ -102,15 +158,12 @@ pub async fn check_in_use<F: Future<Output = Option<View>>>(
         report.damaged_snapshots.extend((own.unreadable_blocks > 0).then(|| snapshot.name.clone()));
     }
     report.damaged_snapshots.reverse();
-    // An array that has gone away is no damage.
-    files.list().await.map(|_| report)
+    Ok(report)
 }
 
 /// Like [`check`], for the view alone. Gives the number of its blocks that can't be read.
 pub async fn count_unreadable(io: &impl Io, view: &View) -> Result<u64> {
-    let files = view.files(io, Purpose::Upkeep);
-    let report = check_one(files, view, None, at_rest).await;
-    files.list().await.map(|_| report.unreadable_blocks)
+    Ok(settled(io, view, &[], at_rest).await?.unreadable_blocks)
 }
 
 /// Whether the files that the view needs have their lengths. Of each segment since its checkpoint, one block is read.

@@ -5,7 +5,7 @@ use crate::extent::Extent;
 use crate::file::FileId;
 use crate::map::Layer;
 use crate::position::Position;
-use blockpool_block::{BLOCK_BYTES, BlockAddr};
+use blockpool_block::BLOCK_BYTES;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -22,8 +22,8 @@ pub(crate) struct Checkpoint {
     pub allowed_bytes: u64,
     /// At most so much of what it found live has been discarded since, and not replaced.
     pub freed_bytes: u64,
-    /// Some blocks of the last write-back (D13).
-    pub home_samples: Vec<BlockAddr>,
+    /// What shows a home volume that has lost writes (D13). `upkeep/samples.rs` says what the entries mean.
+    pub home_samples: Vec<u64>,
     /// The home volume has all writes up to here, or later versions of their blocks.
     pub written_back: Option<Position>,
     pub unfinished_pass: Option<Pass>,

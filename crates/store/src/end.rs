@@ -60,6 +60,11 @@ pub async fn lacks(io: &impl Io, disk: DiskId, position: Position) -> bool {
 }
 
 impl View {
+    /// Whether damage to its last batch keeps the epoch that wrote it from logging, while a later epoch would go on.
+    pub async fn has_bad_end(&self, io: &impl Io) -> bool {
+        batch::has_bad_end(self.files(io, Purpose::Logging), self.position()).await == Ok(true)
+    }
+
     /// Whether the folder is seen to lack a segment that this position needs, other than its own. It costs one small read
     /// for each, and most views have none.
     pub async fn lacks_earlier_segment(&self, io: &impl Io) -> bool {

@@ -146,7 +146,8 @@ impl Operator {
     pub(crate) async fn count_unreadable_in_image(&self, view: &View) -> Result<u64> {
         let Some(origin) = self.origin_of(view).await else { return Ok(0) };
         let storage = Storage::of(&self.array);
-        let bad = CheckedImage::open(&storage, &origin).await?.bad_blocks().await;
+        let image = CheckedImage::open(&storage, &origin).await?;
+        let bad = image.lasting_damage(|| image.bad_blocks()).await?;
         Ok(unreadable_in_image(&storage, view, &bad).await.iter().map(|range| range.end - range.start).sum())
     }
 

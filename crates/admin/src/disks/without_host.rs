@@ -77,9 +77,13 @@ impl Operator {
             return Ok(Some(next));
         }
         let view = open_closed(&self.array, disk.id, &next).await?;
-        let confirmed = blockpool_store::confirm(&Storage::of(&self.array), &view).await;
+        let storage = Storage::of(&self.array);
+        let mut confirmed = blockpool_store::confirm(&storage, &view).await;
         if matches!((command, &confirmed), (Command::Flush, Ok(()) | Err(blockpool_store::Error::HomeDiffers(_)))) {
             return Ok(Some(next));
+        }
+        if confirmed.is_ok() {
+            confirmed = blockpool_store::confirm_whole_volume(&storage, || view.clone()).await;
         }
         // A host may have started meanwhile, and gone on.
         if confirmed.is_err() && self.heads_of(disk.id).await?.current() != Some(&next) {

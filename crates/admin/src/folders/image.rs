@@ -9,6 +9,9 @@ use blockpool_store::Error;
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 
+/// After so many that have each found other damage, the array is blamed.
+const MOST_PASSES: usize = 4;
+
 /// 16 MiB.
 pub(super) const PAGES_AT_ONCE: u64 = 32;
 
@@ -76,6 +79,29 @@ impl CheckedImage {
         };
         let pages = stream::unfold(0, async |page| self.next_worth_reading(page).await.map(|page| (page, page + 1)));
         pages.map(bad_in).buffered(PAGES_AT_ONCE as usize).concat().await
+    }
+
+    /// What `find` finds twice in a row, with an answer of the array after each. A mount that fails for a moment is no damage.
+    pub async fn lasting_damage<T: Default + PartialEq, F: Future<Output = T>>(
+        &self,
+        find: impl Fn() -> F,
+    ) -> anyhow::Result<T> {
+        let mut earlier = T::default();
+        for _ in 0..MOST_PASSES {
+            let found = find().await;
+            if found == T::default() {
+                return Ok(found);
+            }
+            self.storage.next_data(&self.volume, 0).await?;
+            if found == earlier {
+                return Ok(found);
+            }
+            earlier = found;
+        }
+        anyhow::bail!(
+            "the array fails other reads of {} each time, so it can't be told whether that is damaged",
+            self.volume
+        )
     }
 
     /// The first page from this one on that the index or the volume has data in.

@@ -29,6 +29,8 @@ pub struct Checked {
     pub unreadable_bytes: u64,
     /// The first ranges of them, each as its first byte and the one after its last.
     pub unreadable: Vec<(u64, u64)>,
+    /// The first ranges that read as zeros, but have data on the volume. Drains fail until they are written again.
+    pub not_zeroed: Vec<(u64, u64)>,
     /// Also those that cost nothing yet, since another copy is intact.
     pub damaged_files: BTreeSet<String>,
     pub damaged_snapshots: Vec<String>,
@@ -37,14 +39,16 @@ pub struct Checked {
 /// Each image is read once for all its clones.
 type Images = Map<ImageId, ImageDamage>;
 
+#[derive(Default, PartialEq)]
 struct ImageDamage {
     blocks: Vec<BlockRange>,
     index: Option<VolumeName>,
 }
 
 impl ImageDamage {
-    async fn of(image: &CheckedImage) -> ImageDamage {
-        ImageDamage { blocks: image.bad_blocks().await, index: image.damaged_index().await }
+    async fn of(image: &CheckedImage) -> Result<ImageDamage> {
+        let read = async || ImageDamage { blocks: image.bad_blocks().await, index: image.damaged_index().await };
+        image.lasting_damage(read).await
     }
 }
 
@@ -86,7 +90,7 @@ async fn check(source: Source<'_>, name: &str, disk: &StoredDisk, images: &mut I
         disk.description.origin.as_ref().zip(source.open_image(disk, disk.description.origin.as_ref()).await?)
     {
         if let Entry::Vacant(unread) = images.entry(origin.id) {
-            unread.insert(ImageDamage::of(&image).await);
+            unread.insert(ImageDamage::of(&image).await?);
         }
         let unreadable = unreadable_in_image(&disk.storage, view, &images[&origin.id].blocks).await;
         report.damaged_files.extend(images[&origin.id].index.clone());
@@ -94,7 +98,8 @@ async fn check(source: Source<'_>, name: &str, disk: &StoredDisk, images: &mut I
         report.unreadable_blocks += unreadable.iter().map(|range| range.end - range.start).sum::<u64>();
         report.unreadable.extend(unreadable);
         if let Some(home) = home {
-            let bad = CheckedImage::at(image, &home.volume).bad_blocks().await;
+            let copy = CheckedImage::at(image, &home.volume);
+            let bad = copy.lasting_damage(|| copy.bad_blocks()).await?;
             let mut bad = unreadable_in_image(&disk.storage, view, &bad).await;
             if !bad.is_empty()
                 && let Some(later) = latest().await
@@ -105,27 +110,37 @@ async fn check(source: Source<'_>, name: &str, disk: &StoredDisk, images: &mut I
             report.damaged_files.extend(differs.then(|| home.volume.name.clone()));
         }
     }
-    check_snapshots_images(source, disk, images, &mut report).await;
+    check_snapshots_images(source, disk, images, &mut report).await?;
     Ok(Checked {
         sound: report.is_clean(),
         checked_bytes: report.checked_blocks * BLOCK,
         unchecked_bytes: report.unchecked_blocks * BLOCK,
         unreadable_bytes: report.unreadable_blocks * BLOCK,
-        unreadable: report.unreadable.iter().map(|range| (range.start * BLOCK, range.end * BLOCK)).collect(),
+        unreadable: in_bytes(&report.unreadable),
+        not_zeroed: in_bytes(&report.not_zeroed),
         damaged_files: report.damaged_files.iter().map(ToString::to_string).collect(),
         damaged_snapshots: report.damaged_snapshots,
         ..Checked::default()
     })
 }
 
+fn in_bytes(ranges: &[BlockRange]) -> Vec<(u64, u64)> {
+    ranges.iter().map(|range| (range.start * BLOCK, range.end * BLOCK)).collect()
+}
+
 /// A snapshot may need blocks of an image that the disk has overwritten, or an image that the disk has left.
-async fn check_snapshots_images(source: Source<'_>, disk: &StoredDisk, images: &mut Images, report: &mut Report) {
+async fn check_snapshots_images(
+    source: Source<'_>,
+    disk: &StoredDisk,
+    images: &mut Images,
+    report: &mut Report,
+) -> Result<()> {
     for Snapshot { name, origin, .. } in &disk.description.snapshots {
         let Some(origin) = origin.as_ref().filter(|_| !report.damaged_snapshots.contains(name)) else { continue };
         if let Entry::Vacant(unread) = images.entry(origin.id)
             && let Ok(Some(image)) = source.open_image(disk, Some(origin)).await
         {
-            unread.insert(ImageDamage::of(&image).await);
+            unread.insert(ImageDamage::of(&image).await?);
         }
         report.damaged_files.extend(images.get(&origin.id).and_then(|damage| damage.index.clone()));
         let bad = images.get(&origin.id).map(|damage| &damage.blocks);
@@ -138,6 +153,7 @@ async fn check_snapshots_images(source: Source<'_>, disk: &StoredDisk, images: &
             _ => report.damaged_snapshots.push(name.clone()),
         }
     }
+    Ok(())
 }
 
 impl fmt::Display for Checked {
@@ -150,6 +166,9 @@ impl fmt::Display for Checked {
             None => write!(out, "damaged, {} unreadable", size(self.unreadable_bytes))?,
         }
         self.unreadable.iter().take(SHOWN).try_for_each(|(start, end)| write!(out, ", bytes {start} to {end}"))?;
+        for (start, end) in self.not_zeroed.iter().take(SHOWN) {
+            write!(out, ", bytes {start} to {end} should be zeros")?;
+        }
         self.damaged_files.iter().take(SHOWN).try_for_each(|file| write!(out, ", in {file}"))?;
         self.damaged_snapshots.iter().take(SHOWN).try_for_each(|name| write!(out, ", in its snapshot {name:?}"))?;
         match self.unchecked_bytes {

@@ -219,7 +219,14 @@ async fn drain(disk: &Disk, needs_volume: bool) -> Result<Head> {
         let (head, position) = if disk.state().last_view.as_ref().is_none_or(|view| view.description().home.is_some()) {
             // Every later owner is asked for the same position, so the drain doesn't wait for what those are given.
             let wanted = Query::WriteBackTo(flushed.1);
-            let written_back = async { confirmed(disk, wanted.clone(), durable(disk, wanted).await?).await };
+            let written_back = async {
+                loop {
+                    let found = confirmed(disk, wanted.clone(), durable(disk, wanted.clone()).await?).await?;
+                    if !needs_volume || confirm_volume(disk, &found.0, found.1).await? {
+                        return Ok(found);
+                    }
+                }
+            };
             let is_stopped = |trouble: &Trouble| !needs_volume && matches!(trouble, Trouble::HomeDiffers(_));
             let stopped = disk.until(|state| Some(Err(state.troubles.job.clone().filter(is_stopped)?.into())));
             match race(written_back, stopped).await {
@@ -292,6 +299,20 @@ async fn confirm_files(disk: &Disk, head: &Head, position: Position) -> Result<b
         state.owner_of(head.epoch).and_then(|owner| owner.view()).is_none_or(|it| it.checkpoint() != view.checkpoint())
     };
     disk.until(|state| is_mended(state).then_some(Ok(false))).await
+}
+
+/// D13. False if the disk has changed hands meanwhile, or has gone on at another host.
+async fn confirm_volume(disk: &Disk, head: &Head, position: Position) -> Result<bool> {
+    let own = || disk.state().owner_of(head.epoch).and_then(|owner| owner.view().cloned());
+    let confirmed = async {
+        let first = if let Some(view) = own() { view } else { open(disk, position).await? };
+        blockpool_store::confirm_whole_volume(&Array::of(disk), || own().unwrap_or_else(|| first.clone())).await
+    };
+    let Err(error) = confirmed.await else { return Ok(true) };
+    if look(disk).await? != *head || own().is_none() && durable(disk, Query::Flush).await?.1 > position {
+        return Ok(false);
+    }
+    Err(error.into())
 }
 
 /// A reset or revert is written only in the epoch that has removed the attachments (D12).

@@ -34,6 +34,8 @@ pub(crate) struct Owner {
     pub awaited_at_home: Option<Position>,
     /// A header since this checkpoint is lost, so no other host could open the disk until there is a later one.
     pub broken_trail: Option<Position>,
+    /// This batch of its own is damaged at its end, so only a later epoch can log behind it (D2).
+    pub bad_end: Option<Position>,
     /// When its last batch ended.
     pub logged_at: Time,
     pub alterations: VecDeque<Alteration>,
@@ -107,6 +109,7 @@ impl Owner {
             hurried: stream.inherited(),
             awaited_at_home: None,
             broken_trail: None,
+            bad_end: None,
             stream,
             logged_at: Time::default(),
             alterations: VecDeque::new(),

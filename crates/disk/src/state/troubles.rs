@@ -1,7 +1,7 @@
 //! What a disk waits for. No trouble outlives its cause: each is tried again, or ends with the task that has met it.
 
 use crate::interface::command::Trouble;
-use crate::interface::head::Head;
+use crate::interface::head::{Head, Tenure};
 use blockpool_block::{SessionId, Time};
 use blockpool_store::Epoch;
 use std::rc::{Rc, Weak};
@@ -29,6 +29,18 @@ impl Troubles {
     /// Whether the folder lacks something that the owner needs in order to log.
     pub fn is_damaged(&self) -> bool {
         matches!(self.logging, Some(Trouble::Damaged(_)))
+    }
+
+    /// Whether the array is known to have lost something of the disk. The steward looks again until that is mended, and
+    /// nobody else would report it, so the host must not forget such a disk.
+    pub fn has_found_loss(&self, head: Option<&Head>) -> bool {
+        let is_closed = head.is_some_and(|head| head.tenure == Tenure::Closed);
+        match self.look {
+            Some(Trouble::Damaged(_) | Trouble::WentBack { .. }) => true,
+            // It may have been deleted.
+            Some(Trouble::NoFolder) => false,
+            _ => is_closed && matches!(self.folder, Some(Trouble::Damaged(_))),
+        }
     }
 
     /// Reports a trouble of upkeep until the result is dropped.

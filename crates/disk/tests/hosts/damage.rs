@@ -68,6 +68,23 @@ fn a_reopen_gives_up_nothing_for_a_read_that_fails_only_for_a_moment() {
 }
 
 #[test]
+fn a_guest_goes_on_behind_a_batch_whose_last_block_and_header_are_bad() {
+    let mut rig = Rig::new(3, 64 << 20, 20_000);
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    rig.write(client, 0, 4);
+    rig.run(10);
+    let segment = last_segment(&rig, disk);
+    let end = blocks_in(&rig, disk, &segment);
+    rig.faults.bad_sectors.extend([(segment.clone(), end - 2), (segment, end - 1)]);
+    rig.write(client, 10, 4);
+    rig.run(30);
+    assert_eq!((rig.status(0, disk).trouble, rig.unlogged_blocks(0, disk)), (None, 0));
+    rig.assert_written(client, 0, 3);
+    rig.assert_written(client, 10, 4);
+}
+
+#[test]
 fn a_segment_that_is_lost_ten_seconds_after_its_batch_is_not_taken_for_the_end() {
     let mut rig = Rig::new(3, 64 << 20, 20_000);
     let disk = rig.create();

@@ -115,6 +115,58 @@ fn writing_on_top_of_old_files_hides_nothing_from_a_drain() {
     }
 }
 
+impl Scene {
+    fn drains(&mut self) -> bool {
+        let drain = self.rig.begin(0, self.disk, Command::Drain);
+        self.rig.run(60);
+        self.rig.finished.get(&drain).is_some_and(Result::is_ok)
+    }
+}
+
+#[test]
+fn no_drain_succeeds_until_the_last_old_block_is_written_again() {
+    for (is_seen, cuts_power) in [(true, false), (false, false), (false, true)] {
+        let mut scene = Scene::new();
+        scene.change_volume(HomeOp::Zero(0..10_000));
+        assert!(!is_seen || !scene.drains());
+        scene.rig.scatter(scene.client, (0..100).filter(|n| *n != 50).map(|n| n * 100));
+        scene.rig.run(60);
+        scene = if cuts_power { scene.cut_power() } else { scene };
+        assert!(!scene.drains(), "seen: {is_seen}, power cut: {cuts_power}");
+        scene.rig.scatter(scene.client, [5000]);
+        assert!(scene.drains() && scene.rig.at_home(scene.disk, (0..100).map(|n| n * 100)) == 100);
+    }
+}
+
+#[test]
+fn a_bad_stripe_under_the_last_write_fails_drains_but_stops_no_write_back() {
+    let mut scene = Scene::new();
+    scene.rig.write(scene.client, 610, 16);
+    assert!(scene.drains());
+    scene.change_volume(HomeOp::Zero(610..626));
+    scene.rig.scatter(scene.client, [7]);
+    assert!(!scene.drains() && scene.rig.at_home(scene.disk, [7]) == 1);
+    scene.rig.write(scene.client, 610, 15);
+    assert!(!scene.drains());
+    scene.rig.write(scene.client, 625, 1);
+    assert!(scene.drains());
+}
+
+#[test]
+fn a_closed_disk_whose_folder_is_old_is_reported_until_the_right_one_is_back() {
+    let Scene { mut rig, disk, client, old } = Scene::new();
+    rig.disconnect(client);
+    rig.command(0, disk, Command::Drain).unwrap();
+    let right = rig.array.fork();
+    rig.array.roll_back_to(&old);
+    assert!(rig.command(1, disk, Command::LookUp).is_err());
+    rig.run(300);
+    assert!(matches!(rig.status(1, disk).trouble, Some(Trouble::WentBack { .. })));
+    rig.array.roll_back_to(&right);
+    rig.run(10);
+    assert_eq!(rig.status(1, disk).trouble, None);
+}
+
 #[test]
 fn a_write_back_that_an_arrays_restart_undoes_is_not_called_damage() {
     let Scene { mut rig, disk, client, .. } = Scene::new();

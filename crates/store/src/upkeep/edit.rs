@@ -1,6 +1,7 @@
 //! What a job changes in a checkpoint, and the simplest job: merging layers.
 
 use super::progress::Progress;
+use super::samples::Samples;
 use crate::checkpoint::{Checkpoint, Pass, Segment};
 use crate::error::Result;
 use crate::file::FileId;
@@ -21,6 +22,8 @@ pub(super) struct Edit {
     pub dropped: Set<FileId>,
     pub added: Vec<Segment>,
     pub finding: Option<Finding>,
+    /// In place of those of the checkpoint.
+    pub samples: Option<Samples>,
 }
 
 pub(super) enum Finding {
@@ -33,7 +36,6 @@ pub(super) enum Finding {
     /// A round of write-back has ended. With `is_unfinished`, the next one goes on with the new layer.
     Round {
         goal: Position,
-        samples: Vec<BlockAddr>,
         is_unfinished: bool,
     },
     Fingerprinted(Progress),
@@ -52,14 +54,16 @@ impl Edit {
         checkpoint.segments.extend(&self.added);
         // A pass needs its versions even if they have been written over since, and the cleaner takes those for dead.
         checkpoint.unfinished_pass.take_if(|_| !self.dropped.is_empty());
+        if let Some(samples) = &self.samples {
+            checkpoint.home_samples = samples.encode();
+        }
         match &self.finding {
             None => {}
             Some(Finding::Allowance { allowed_bytes, freed_bytes }) => {
                 checkpoint.allowed_bytes = *allowed_bytes;
                 checkpoint.freed_bytes = checkpoint.freed_bytes.saturating_sub(*freed_bytes);
             }
-            Some(Finding::Round { goal, samples, is_unfinished }) => {
-                checkpoint.home_samples.clone_from(samples);
+            Some(Finding::Round { goal, is_unfinished }) => {
                 checkpoint.unfinished_pass =
                     is_unfinished.then(|| Pass { goal: *goal, layers: self.replaced.start + 1 });
                 if self.layer.as_ref().is_none_or(|layer| layer.is_at_home) {

@@ -1,7 +1,9 @@
 //! Writing a plain disk's blocks back to its home volume (S13), and sampling them there (D13).
 
 use super::budget::Budget;
+use super::compare::{Verdict, compare, compare_part, judge, samples_of};
 use super::edit::{Edit, Finding, closed_segments};
+use super::samples::{Samples, Witness};
 use crate::blocks::{self, HOME_BLOCKS};
 use crate::checkpoint::{Pass, Segment};
 use crate::description::Home;
@@ -21,14 +23,8 @@ use std::sync::Arc;
 /// After its flush a write-back is sampled at its first block, and at its last few groups' last ones.
 const SAMPLES: usize = 4;
 
-/// A checkpoint lists this many blocks that were written back, of all ages. The guest may write most of them again.
-const LISTED_SAMPLES: usize = 64;
-
-/// Each round adds up to so many of them.
+/// Each round adds up to so many blocks to the checkpoint's samples.
 const NEW_SAMPLES: usize = 16;
-
-/// So many stay for good. They have the lowest hashes, and so are a fair sample of all that was ever written back.
-const LASTING_SAMPLES: usize = 12;
 
 /// Each takes memory while it waits for its turn.
 const OPS_AT_ONCE: usize = 512;
@@ -95,7 +91,10 @@ async fn write_round<I: Io>(
     let (files, volume, layers) = (output.files, &home.volume, &view.0.checkpoint.layers[..pass.layers]);
     let replaced = unwritten_layers(view, pass);
     let map = Map::of_layers(&layers[replaced.clone()], &view.0.map.cache);
-    let (earlier, rotten) = confirm_volume(files, view, volume).await?;
+    let earlier = match judge(files, view, volume).await? {
+        Verdict::Sound(earlier) => earlier,
+        Verdict::Differs(samples) => return Ok(Edit { samples: Some(samples), ..Edit::on_top(view, None) }),
+    };
 
     let entries = layers[replaced.clone()].iter().map(|layer| layer.entries).sum();
     let segments = if scope == Scope::All { emptied_by(pass, view) } else { Vec::new() };
@@ -107,7 +106,7 @@ async fn write_round<I: Io>(
         volume,
         samples: Vec::new(),
         spread: Vec::new(),
-        older: view.0.checkpoint.home_samples.iter().copied().take(LISTED_SAMPLES).collect(),
+        listed: samples_of(view),
         kept: Set::default(),
         failure: None,
         has_written: false,
@@ -159,55 +158,25 @@ async fn write_round<I: Io>(
     let layer = layer.finish().await?;
     compare(files, volume, &[earlier.as_slice(), &round.samples].concat()).await?;
 
-    let layer = layer.map(Arc::new);
+    let mut samples = round.listed;
+    samples.add(round.spread);
+    // It stays at a bad block until that is written again, and the next drain says what is wrong there.
+    _ = compare_part(files, view, volume, &mut samples.uncompared_from).await;
+
+    let (layer, samples) = (layer.map(Arc::new), Some(samples));
     if let Some(only) = only {
         // The new layer lies above the pass's, so only a new pass sees what has been done.
         let (dropped, finding) = (&only - &round.kept, (scope == Scope::Trims).then_some(Finding::PassGivenUp));
-        return Ok(Edit { replaced: pass.layers..pass.layers, layer, dropped, finding, ..Edit::default() });
+        return Ok(Edit { replaced: pass.layers..pass.layers, layer, dropped, finding, samples, ..Edit::default() });
     }
-    // It stays listed until it is written again, so that no drain succeeds.
-    round.spread.splice(..0, rotten.filter(|address| round.older.contains(address)));
-    let samples = listed_samples(round.spread, round.older);
     Ok(Edit {
         replaced,
         layer,
         dropped: segments.iter().map(|segment| segment.file).filter(|file| !round.kept.contains(file)).collect(),
         added: Vec::new(),
-        finding: Some(Finding::Round { goal: pass.goal, samples, is_unfinished }),
+        finding: Some(Finding::Round { goal: pass.goal, is_unfinished }),
+        samples,
     })
-}
-
-/// Fails for a volume that has gone back. Gives a sample that it has, and the address of one that has rotted.
-///
-/// A single bad block among sound ones keeps no other write from the volume.
-async fn confirm_volume(
-    files: Files<'_, impl Io>,
-    view: &View,
-    volume: &Volume,
-) -> Result<(Vec<Extent>, Option<BlockAddr>)> {
-    let newest = earlier_samples(files, view, 1).await;
-    let Err(failure) = compare(files, volume, &newest).await else { return Ok((newest, None)) };
-    let mut others = earlier_samples(files, view, NEW_SAMPLES).await;
-    others.retain(|sample| !newest.contains(sample));
-    if others.is_empty() || compare(files, volume, &others).await.is_err() {
-        return Err(failure);
-    }
-    others.truncate(1);
-    Ok((others, Some(newest[0].range.start)))
-}
-
-/// Newest first. The older ones are thinned out evenly, and not dropped from the end: a guest that writes its latest
-/// blocks again would then leave none that shows a volume which has gone back.
-fn listed_samples(mut new: Vec<BlockAddr>, mut older: Vec<BlockAddr>) -> Vec<BlockAddr> {
-    older.retain(|address| !new.contains(address));
-    let mut lasting = older.clone();
-    lasting.sort_by_key(|address| mix(*address));
-    lasting.truncate(LASTING_SAMPLES);
-    let others = Vec::from_iter(older.iter().copied().filter(|address| !lasting.contains(address)));
-    let excess = (new.len() + older.len()).saturating_sub(LISTED_SAMPLES).min(others.len());
-    let dropped = Set::from_iter((0..excess).map(|n| others[(2 * n + 1) * others.len() / (2 * excess)]));
-    new.extend(older.into_iter().filter(|address| !dropped.contains(address)));
-    new
 }
 
 /// The segments to which no layer above the pass's points. What is written after its goal goes to no earlier file.
@@ -245,55 +214,14 @@ impl View {
     }
 }
 
-/// Fails if the view's position can't be opened now, or its home volume lacks a sample of the write-backs (D2, D13).
-/// So it may also fail for a view that is no longer the newest.
-pub async fn confirm(io: &impl Io, view: &View) -> Result<()> {
-    let files = view.files(io, Purpose::Logging);
-    confirm_trail(files, view).await.into_iter().collect::<Result<()>>()?;
-    let Some(volume) = view.home() else { return Ok(()) };
-    compare(files, volume, &earlier_samples(files, view, LISTED_SAMPLES).await).await
-}
-
-/// Whether the folder has the view's last batch, but not all headers before it. Its writer has those in memory, and a
-/// checkpoint makes them needless.
-pub async fn needs_checkpoint(io: &impl Io, view: &View) -> bool {
-    let found = confirm_trail(view.files(io, Purpose::Logging), view).await;
-    found.last().is_some_and(Result::is_ok) && found.iter().any(Result::is_err)
-}
-
-async fn confirm_trail(files: Files<'_, impl Io>, view: &View) -> Vec<Result<()>> {
-    side_by_side(view.0.trail.iter().map(|position| crate::batch::confirm(files, *position, false))).await
-}
-
-/// Blocks of earlier passes that haven't been written since, newest first. They show a volume that has gone back,
-/// unless they had the same content then.
-async fn earlier_samples(files: Files<'_, impl Io>, view: &View, count: usize) -> Vec<Extent> {
-    let (map, mut samples) = (Map::of_layers(&view.0.checkpoint.layers, &view.0.map.cache), Vec::new());
-    for address in view.0.checkpoint.home_samples.iter().take(LISTED_SAMPLES) {
-        let extent = map.locate(files, *address..address.saturating_add(1)).await.pop();
-        samples.extend(extent.filter(|extent| extent.content.is_at_home()));
-        if samples.len() == count {
-            break;
-        }
-    }
-    samples
-}
-
-async fn compare(files: Files<'_, impl Io>, volume: &Volume, samples: &[Extent]) -> Result<()> {
-    if planted!(HomeNotSampled) {
-        return Ok(());
-    }
-    blocks::read(files, Some(volume), samples).await.into_iter().try_for_each(|(_, block)| block.map(drop))
-}
-
 struct Round<'a, I> {
     files: Files<'a, I>,
     volume: &'a Volume,
     samples: Vec<Extent>,
     /// Some of the blocks that it has written, chosen by a hash of the address.
     spread: Vec<BlockAddr>,
-    /// The samples of earlier rounds that it has not written over.
-    older: Vec<BlockAddr>,
+    /// The samples of earlier rounds that it has not written over, and the witnesses as they are now.
+    listed: Samples,
     /// Segments with a live block that has failed (D1), and why the last one did.
     kept: Set<FileId>,
     failure: Option<Error>,
@@ -318,7 +246,7 @@ impl<I: Io> Round<'_, I> {
                         extent.content = Content::at_home(block.fingerprint());
                         push_write(&mut ops, address, block);
                         self.spread.push(address);
-                        self.older.retain(|older| *older != address);
+                        self.listed.addresses.retain(|older| *older != address);
                         if self.samples.is_empty() {
                             self.samples.push(extent.clone());
                         } else {
@@ -335,7 +263,8 @@ impl<I: Io> Round<'_, I> {
         let zeroed = self.zeroed_samples(group).await;
         self.spread.extend(zeroed.iter().map(|sample| sample.range.start));
         let last = last.or(zeroed.first().cloned());
-        let written = [samples_of(&ops), zeroed].concat();
+        self.move_witnesses(&ops, zeroed.first());
+        let written = [first_blocks(&ops), zeroed].concat();
         self.spread.sort_by_cached_key(|address| mix(*address));
         self.spread.truncate(NEW_SAMPLES);
         self.samples.extend(last);
@@ -352,6 +281,17 @@ impl<I: Io> Round<'_, I> {
         }
         compare(self.files, self.volume, &[before.as_slice(), &written].concat()).await?;
         Ok(after)
+    }
+
+    fn move_witnesses(&mut self, ops: &[HomeOp], zeroed: Option<&Extent>) {
+        let zeroes =
+            |op: &HomeOp, at| matches!(op, HomeOp::Zero(range) | HomeOp::Allocate(range) if range.contains(&at));
+        let mut witnesses = self.listed.witnesses.clone().into_iter();
+        let erased = witnesses.find(|it| !it.is_zeros() && ops.iter().any(|op| zeroes(op, it.address)));
+        self.listed.witnesses.retain(|witness| Some(*witness) != erased);
+        let erased = erased.map(|witness| Extent::one(witness.address, Content::ZEROS_AT_HOME));
+        let last = first_blocks(ops).pop().or(zeroed.cloned()).or(erased);
+        last.and_then(|last| Witness::of(&last)).into_iter().for_each(|witness| self.listed.add_witness(witness));
     }
 
     /// Blocks that the group is about to zero. Only one that has data now can show that the volume has lost that.
@@ -371,7 +311,7 @@ impl<I: Io> Round<'_, I> {
 }
 
 /// One of each write, since a volume that goes back meanwhile may lose any of them (D13).
-fn samples_of(ops: &[HomeOp]) -> Vec<Extent> {
+fn first_blocks(ops: &[HomeOp]) -> Vec<Extent> {
     ops.iter()
         .filter_map(|op| match op {
             HomeOp::Write(start, run) => Some(Extent::one(*start, Content::at_home(run[0].fingerprint()))),

@@ -6,15 +6,17 @@
 
 mod budget;
 mod clean;
+mod compare;
 mod edit;
 mod fingerprint;
 mod home;
 mod job;
 mod progress;
+mod samples;
 
 pub(crate) use clean::is_due as is_cleaning_due;
+pub use compare::{confirm, confirm_whole_volume, needs_checkpoint};
 pub(crate) use edit::merge;
-pub use home::{confirm, needs_checkpoint};
 pub(crate) use job::Ticket;
 pub use job::{Chore, Job, Prepared};
 pub(crate) use progress::Progress;

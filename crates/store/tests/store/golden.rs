@@ -54,11 +54,15 @@ fn plain_disk(codec: Codec) -> Disk {
     disk
 }
 
-fn disks() -> [(&'static str, Codec, Disk); 3] {
+/// As 0.4.0 wrote it, with only addresses among its samples.
+const WITHOUT_WITNESS: &str = "plain";
+
+fn disks() -> [(&'static str, Codec, Disk); 4] {
     [
         ("layered", Codec::Raw, layered_disk(Codec::Raw)),
         ("layered-zstd", Codec::Zstd, layered_disk(Codec::Zstd)),
-        ("plain", Codec::Raw, plain_disk(Codec::Raw)),
+        (WITHOUT_WITNESS, Codec::Raw, plain_disk(Codec::Raw)),
+        ("plain-witness", Codec::Raw, plain_disk(Codec::Raw)),
     ]
 }
 
@@ -105,7 +109,9 @@ fn the_stored_folders_open_whole() {
 /// Another version of zstd may write other bytes, and that is no change of the format.
 #[test]
 fn the_same_history_still_gives_the_same_bytes() {
-    for (name, _, disk) in disks().into_iter().filter(|(_, codec, _)| *codec == Codec::Raw) {
+    for (name, _, disk) in
+        disks().into_iter().filter(|(name, codec, _)| *codec == Codec::Raw && *name != WITHOUT_WITNESS)
+    {
         let array = stored(name, &disk);
         assert_eq!(array.files(FOLDER), disk.array.files(FOLDER));
         for file in array.files(FOLDER) {

@@ -567,3 +567,38 @@ fn procedures_can_be_sent_to_another_thread() {
     };
     assert!(std::thread::spawn(move || block_on(work)).join().unwrap().unwrap().is_clean());
 }
+
+#[test]
+fn a_check_lists_a_trim_that_the_volume_has_lost() {
+    let disk = Disk::new(plain(64), Settings::tiny());
+    disk.array.apply_home(&volume(&disk), HomeOp::Write(8, vec![block(1), block(2)]));
+    assert_eq!(block_on(check(&disk.array, &disk.open())).unwrap().not_zeroed, Vec::from_iter(Some(8..10)));
+}
+
+#[test]
+fn a_check_misses_no_header_that_a_later_checkpoint_has_replaced() {
+    let mut disk = Disk::new(layered(64), Settings::tiny());
+    disk.write(0..20);
+    let (recorded, header) = (disk.checkpoint(), disk.files(".header").pop().unwrap());
+    disk.array.set_file(FOLDER, &header, None);
+    assert_eq!(block_on(check(&disk.array, &recorded)).unwrap().damaged_files, [header].into());
+    disk.write(30..31);
+    disk.checkpoint();
+    assert!(block_on(check(&disk.array, &recorded)).unwrap().is_clean());
+}
+
+#[test]
+fn a_check_finds_no_damage_in_an_array_that_fails_for_a_moment() {
+    let mut disk = Disk::new(layered(64), Settings::tiny());
+    disk.write(0..20);
+    let view = disk.checkpoint();
+    for from in 0..20 {
+        let mut ops = 0..;
+        let io = watched(&disk.array, |_| {
+            let fails = ops.next().is_some_and(|op| (from..from + 3).contains(&op));
+            fails.then(|| FolderError::Failed("no mount".into()))
+        });
+        let checked = block_on(check(&io, &view));
+        assert!(matches!(&checked, Err(Error::Array(_))) || checked.unwrap().is_clean(), "from op {from}");
+    }
+}
