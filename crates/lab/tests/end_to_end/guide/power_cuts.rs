@@ -87,7 +87,7 @@ pub fn damaged_and_old_files_are_given_up(guide: &Procedure) {
 
     // A clone loses one copy of its headers. Another, and a plain disk with its volume, become old copies.
     let [one, two, three] = ["vm1", "vm2", "vm3"].map(|disk| site.disk(disk)["folder"].as_str().unwrap().to_owned());
-    let go_back = format!("rm -r {two} {three}; cd /snapshot; cp -r --parents {two} {three} vm3 /srv/blockpool/");
+    let go_back = format!("rm -rf {two} {three}; cd /snapshot; cp -r --parents {two} {three} vm3 /srv/blockpool/");
     site.sh(ANY, &format!("cd /srv/blockpool; rm {one}/*.header; {go_back}"));
     while !site.start(ANY, check.script()).finish().stderr.contains("3 of 3 are not sound") {
         // This fails unless a host has tidied the clone meanwhile, and so has mended it with new headers.
