@@ -3,6 +3,7 @@
 pub(crate) mod boot_traces;
 pub(crate) mod borrow;
 pub(crate) mod clients;
+mod devices;
 pub(crate) mod formats;
 pub(crate) mod import;
 pub(crate) mod index;

@@ -1,13 +1,14 @@
-//! Finding the programs on this machine that have a file open for writing, such as a download that has stalled.
+//! Finding the programs on this machine that have a file or a device open for writing, such as a download that has stalled.
 //!
 //! A lease would tell that too. But NFS 4 refuses one for other reasons, and it would count the hosts' own handles.
 
+use super::devices::{self, entries};
 use anyhow::{Result, bail};
 use procfs::FromRead;
 use procfs::process::{MMPermissions, MMapPath, MemoryMap, MemoryMaps};
-use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, openat, statx};
 use std::fs;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
@@ -16,20 +17,26 @@ use std::time::Duration;
 /// A process's mappings can't be read while it waits for a mount that hangs. One that is only busy answers far sooner.
 const MAPPINGS_WITHIN: Duration = Duration::from_secs(10);
 
-/// A file's device and inode.
+/// A file's device and inode, or a block device and [`NO_INODE`].
 type Identity = (u32, u32, u64);
+const NO_INODE: u64 = 0;
 
-/// Only for a regular file. This command's callers don't count, since they know whether they have finished. Nor does
+/// A pipe has none. This command's callers don't count, since they know whether they have finished. Nor does
 /// blockpool, which keeps a released volume open for a while.
 pub(crate) fn ensure_no_writer(start: impl AsFd, path: &Path, shown: &str) -> Result<()> {
-    let Some(file) = identity(start, path) else { return Ok(()) };
+    let Some(file) = identity(&start, path) else { return Ok(()) };
+    let devices = devices::leading_to(&real_path(start, path)?, (file.2 == NO_INODE).then_some((file.0, file.1)));
+    if let Some(mount_point) = devices::writable_mount(&devices) {
+        bail!("{shown} is mounted for writing at {}; unmount it first", mount_point.display());
+    }
+    let leads_to_file = |other: Identity| other == file || other.2 == NO_INODE && devices.contains(&(other.0, other.1));
     let own = fs::read_link("/proc/self").ok().map(|pid| Path::new("/proc").join(pid));
     let callers = Vec::from_iter(std::iter::successors(own, |process| parent_of(process)));
     let writing_descriptors = |process: &Path| {
         // The link's own mode says how the file was opened.
         let is_for_writing = |link: &Path| link.symlink_metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR != 0);
-        let links =
-            entries(&process.join("fd")).filter(move |it| is_for_writing(it) && identity(CWD, it) == Some(file));
+        let links = entries(&process.join("fd"))
+            .filter(move |it| is_for_writing(it) && identity(CWD, it).is_some_and(leads_to_file));
         links.filter_map(|link| Some(link.file_name()?.to_owned()))
     };
     // A shell passes its descriptors on to all that it starts, under the same numbers.
@@ -75,17 +82,25 @@ fn has_mapping_for_writing(process: &Path, file: Identity) -> Option<bool> {
 fn identity(start: impl AsFd, path: &Path) -> Option<Identity> {
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
     let found = statx(start, path, flags, StatxFlags::TYPE | StatxFlags::INO).ok()?;
-    let is_file = FileType::from_raw_mode(found.stx_mode.into()).is_file();
-    is_file.then_some((found.stx_dev_major, found.stx_dev_minor, found.stx_ino))
+    match FileType::from_raw_mode(found.stx_mode.into()) {
+        FileType::RegularFile => Some((found.stx_dev_major, found.stx_dev_minor, found.stx_ino)),
+        FileType::BlockDevice => Some((found.stx_rdev_major, found.stx_rdev_minor, NO_INODE)),
+        _ => None,
+    }
+}
+
+/// An empty path stands for `start` itself.
+fn real_path(start: impl AsFd, path: &Path) -> Result<PathBuf> {
+    let opened = match path.as_os_str().is_empty() {
+        true => None,
+        false => Some(openat(&start, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?),
+    };
+    let handle = opened.as_ref().map_or(start.as_fd(), AsFd::as_fd);
+    Ok(fs::read_link(format!("/proc/self/fd/{}", handle.as_raw_fd()))?)
 }
 
 fn parent_of(process: &Path) -> Option<PathBuf> {
     let status = fs::read(process.join("status")).ok()?;
     let status = String::from_utf8_lossy(&status);
     Some(Path::new("/proc").join(status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim()))
-}
-
-/// A process may end at any moment.
-fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
-    fs::read_dir(folder).into_iter().flatten().map_while(Result::ok).map(|entry| entry.path())
 }
