@@ -8,7 +8,7 @@ use super::skipped::Skipped;
 use super::{BLOCK, push_joined};
 use crate::folders::{Pieces, Reader, Storage, runs_of};
 use anyhow::{Context, Result, bail};
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, DiskId, Fill};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fill};
 use blockpool_store::{self as store, Extent, HomeOp, Io, Piece, Purpose, View};
 use std::collections::VecDeque;
 use std::fs::File;
@@ -37,7 +37,7 @@ pub(super) async fn export(moment: Moment<'_>, disk: &mut StoredDisk, file: &Fil
             return Ok(());
         }
         copy_unchecked(disk, &lacking, file).await.context(CANT_WRITE)?;
-        let now = moment.open_as_it_is().await?;
+        let now = moment.open_again(disk).await?;
         let Some((old, new)) = view_to_follow(disk).zip(view_to_follow(&now)) else { break };
         // Nothing is deleted or written back before a later checkpoint, so this is damage.
         if old.position() == new.position() || old.checkpoint() == new.checkpoint() && !disk.may_be_passed_over() {
@@ -52,20 +52,30 @@ pub(super) async fn export(moment: Moment<'_>, disk: &mut StoredDisk, file: &Fil
             }
             return Ok(());
         }
-        // Only in one history does no written block become unwritten, which a reader would leave in the file.
-        if history_of(disk) != history_of(&now) || new.position() < old.position() || disk.may_be_passed_over() {
+        // The head tells of a reset or a revert before its checkpoint exists, so one may still lie between the two states.
+        let image_of = |view: &View| view.description().origin.as_ref().map(|image| image.id);
+        if image_of(old) != image_of(new) || new.position() < old.position() || disk.may_be_passed_over() {
             break;
         }
         lacking.extend(changed(&now.storage, old, new).await);
+        clear_unwritten(&now.storage, new, &lacking, file).await.context(CANT_WRITE)?;
         lacking = copy(moment, &now, lacking_blocks(moment, &now, new, lacking, file).await?, file).await?;
         *disk = now;
     }
     bail!(Overtaken)
 }
 
-fn history_of(disk: &StoredDisk) -> Option<(DiskId, u32)> {
-    let Content::Folder(head, view) = &disk.content else { return None };
-    Some((view.disk(), head.content_since))
+/// A reader passes over these blocks, and so would leave in the file what a revert has discarded.
+async fn clear_unwritten(storage: &Storage, view: &View, ranges: &[BlockRange], file: &File) -> io::Result<()> {
+    for range in ranges {
+        let end = range.end.min(view.description().blocks());
+        for start in (range.start..end).step_by(BLOCKS_AT_ONCE as usize) {
+            let mut extents = view.locate(storage, start..end.min(start + BLOCKS_AT_ONCE), Purpose::Upkeep).await;
+            extents.retain(|extent| extent.content == store::Content::Unwritten);
+            put(file, extents.into_iter().map(|extent| (extent.range, Block::ZERO)).collect())?;
+        }
+    }
+    Ok(())
 }
 
 /// Gives the ranges that could not be read.

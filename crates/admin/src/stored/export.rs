@@ -30,7 +30,7 @@ pub async fn export_disk(moment: Moment<'_>, path: &Path) -> Result<()> {
             };
             match read {
                 Err(error) if error.is::<Overtaken>() => {
-                    disk = moment.open_as_it_is().await?;
+                    disk = moment.open_again(&disk).await?;
                     continue;
                 }
                 read => read?,

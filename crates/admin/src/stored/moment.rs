@@ -1,13 +1,13 @@
 //! Reading all of a disk as it was at one moment, while its owner may go on.
 
 use super::BLOCK;
-use super::disk::{Source, StoredDisk, Tolerance};
+use super::disk::{Content, Source, StoredDisk, Tolerance};
 use super::skipped::Skipped;
 use crate::Bars;
 use crate::folders::CheckedImage;
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use blockpool_block::{Block, BlockRange};
-use blockpool_disk::Command;
+use blockpool_disk::{Command, CommandError};
 use std::fmt;
 
 #[derive(Clone, Copy)]
@@ -33,15 +33,28 @@ impl fmt::Display for Overtaken {
 impl Moment<'_> {
     /// A disk that is in use is drained first.
     pub(super) async fn open(self) -> Result<StoredDisk> {
-        let disk = self.open_as_it_is().await?;
+        let disk = self.source.open(self.name, self.snapshot, self.tolerance).await?;
         let (Source::Cluster(operator), true) = (self.source, disk.is_open()) else { return Ok(disk) };
         let record = operator.disk(self.name).await?;
         operator.make_durable(&record, Command::Flush, &operator.head(&record).await?).await?;
-        self.open_as_it_is().await
+        self.open_again(&disk).await
     }
 
-    pub(super) async fn open_as_it_is(self) -> Result<StoredDisk> {
-        self.source.open(self.name, self.snapshot, self.tolerance).await
+    /// The present state of what was opened before. It fails if the name has come to mean other content (D16).
+    pub(super) async fn open_again(self, before: &StoredDisk) -> Result<StoredDisk> {
+        let now = self.source.open(self.name, self.snapshot, self.tolerance).await?;
+        match (&before.content, &now.content) {
+            (Content::Folder(then, old), Content::Folder(head, new)) => {
+                ensure!(old.disk() == new.disk(), "it has been deleted meanwhile, and another disk has its name");
+                ensure!(then.content_since == head.content_since, CommandError::Replaced);
+            }
+            (Content::Snapshot(old), Content::Snapshot(new)) => ensure!(
+                (old.disk(), old.position()) == (new.disk(), new.position()),
+                "that snapshot has been deleted meanwhile, and another has its name"
+            ),
+            _ => {}
+        }
+        Ok(now)
     }
 
     /// Passes the blocks on in order, without some of the zeros. It may fail with [`Overtaken`].
@@ -65,7 +78,7 @@ impl Moment<'_> {
         let read = self.pass_on(disk, &image, verb, take).await;
         let is_proven = read.is_ok() && !disk.has_unchecked_blocks() && !self.tolerance.skips_bad_blocks;
         if (!is_proven || disk.may_be_passed_over())
-            && let now = self.open_as_it_is().await?
+            && let now = self.open_again(disk).await?
             && now.position() != disk.position()
             && !self.is_read_alike(&now, &image, &read).await
         {
