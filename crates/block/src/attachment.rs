@@ -70,6 +70,9 @@ pub enum AttachmentChange {
     HandoverFrom(Token),
     /// The same, if this one is incoming (A6).
     HandoverTo(Token),
+    /// Like a `Save`, for a start whose guest has never had the disk. The disk also gets its earlier version back, so that
+    /// its pinned names hold again. It needs floor 2.
+    Undo { token: Token, last_writer: Token, version: Token },
 }
 
 /// Why an attachment can't be added.
@@ -96,7 +99,7 @@ impl AttachmentChange {
             | Resume { attachment, .. }
             | Reserve { attachment, .. }
             | AttachIncoming { attachment, .. } => Some(attachment),
-            Detach(_) | Retire(_) | Save { .. } | HandoverFrom(_) | HandoverTo(_) => None,
+            Detach(_) | Retire(_) | Save { .. } | Undo { .. } | HandoverFrom(_) | HandoverTo(_) => None,
         }
     }
 }
@@ -122,13 +125,14 @@ impl Attachments {
     /// The attachments after a change. A change that has been made, or whose token is gone, leaves them as they are.
     pub fn after(self, change: AttachmentChange) -> Result<Attachments, Refusal> {
         use AttachmentChange::{
-            Attach, AttachIncoming, Detach, HandoverFrom, HandoverTo, Reserve, Resume, Retire, Save,
+            Attach, AttachIncoming, Detach, HandoverFrom, HandoverTo, Reserve, Resume, Retire, Save, Undo,
         };
         let (Attach(Attachment { token, .. })
         | Resume { attachment: Attachment { token, .. }, .. }
         | AttachIncoming { attachment: Attachment { token, .. }, .. }
         | Reserve { attachment: Attachment { token, .. }, .. }
         | Save { token, .. }
+        | Undo { token, .. }
         | Detach(token)
         | Retire(token)
         | HandoverFrom(token)
@@ -153,6 +157,7 @@ impl Attachments {
                 Attachments { last_writer: Some(memory), ..self.after(Detach(token))? }
             }
             (Retire(_) | Save { .. }, _) => self.after(Detach(token))?,
+            (Undo { last_writer, .. }, _) => self.after(Save { token, memory: last_writer })?,
             (HandoverFrom(_), Standing::Current) | (HandoverTo(_), Standing::Incoming) => self.with_only(self.incoming),
             _ => self,
         })

@@ -10,21 +10,21 @@ pub struct Pin {
     pub disk: DiskId,
     /// See [`blockpool_disk::Head::content_since`].
     pub content_since: u32,
-    /// See [`blockpool_disk::Head::writer`].
-    pub last_writer: Option<Token>,
+    /// See [`blockpool_disk::Head::version`].
+    pub version: Option<Token>,
 }
 
 impl Pin {
     pub fn of(disk: DiskId, head: &blockpool_disk::Head) -> Pin {
-        Pin { disk, content_since: head.content_since, last_writer: head.writer() }
+        Pin { disk, content_since: head.content_since, version: head.version() }
     }
 
-    pub fn version(self) -> u64 {
-        version_of([self.disk.0, self.content_since.into(), self.last_writer.map_or(0, |token| token.0)])
+    pub fn sum(self) -> u64 {
+        version_of([self.disk.0, self.content_since.into(), self.version.map_or(0, |token| token.0)])
     }
 
     pub fn export(self, disk: &str) -> String {
-        format!("{disk}{SEPARATOR}{:016x}", self.version())
+        format!("{disk}{SEPARATOR}{:016x}", self.sum())
     }
 }
 

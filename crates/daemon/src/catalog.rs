@@ -331,8 +331,8 @@ impl Catalog {
                 let present = Pin::of(record.id, &head);
                 self.open_present(&record, head, asked, present)
             }
-            Some(Ok(Outcome::Guessed { known, content_since, last_writer, description })) => {
-                let present = Pin { disk: record.id, content_since, last_writer };
+            Some(Ok(Outcome::Guessed { known, content_since, version, description })) => {
+                let present = Pin { disk: record.id, content_since, version };
                 let record = as_described(record, description);
                 let (info, mut opened) = self.open_present(&record, known, asked, present)?;
                 if let Export::Disk(export) = &mut opened.export {
@@ -356,7 +356,7 @@ impl Catalog {
     ) -> Result<(ExportInfo, Opened), Refusal> {
         let (info, mut opened) = self.open_disk(record, head, self.unpin(asked, present)?).map_err(Refusal::Final)?;
         if let Export::Disk(export) = &mut opened.export {
-            export.pinned_writer = pinned_disk(asked).map(|_| present.last_writer);
+            export.pinned_version = pinned_disk(asked).map(|_| present.version);
         }
         Ok((info, opened))
     }
@@ -404,7 +404,7 @@ impl Catalog {
             guessed_size: None,
             is_outdated: false,
             guessed_content: None,
-            pinned_writer: None,
+            pinned_version: None,
         };
         let volumes = origin.iter().map(|image| image.volume.clone()).collect();
         let opened = self.for_reading(name.clone(), Export::Disk(Box::new(export)), volumes);
@@ -436,7 +436,7 @@ impl Catalog {
             guessed_size: None,
             is_outdated: false,
             guessed_content: None,
-            pinned_writer: None,
+            pinned_version: None,
         }));
         Ok((info, Opened { access, ..self.for_reading(name, export, volumes) }))
     }

@@ -338,6 +338,7 @@ impl Driver {
                 self.shards.hang_up_on(token);
                 _ = operator.send(());
             }
+            Event::Floor(level) => self.tell_host(Input::Floor(level)),
             Event::Images(images) => self.tell_host(Input::Images(images)),
             Event::Boots(disk, operator) => {
                 self.catch_up_with_hits();

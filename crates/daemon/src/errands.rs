@@ -46,7 +46,7 @@ impl Errands {
             guessed_size: None,
             is_outdated: false,
             guessed_content: None,
-            pinned_writer: None,
+            pinned_version: None,
         }));
         let request = Request::Read { offset: 0, length: BLOCK_BYTES as u32 };
         [

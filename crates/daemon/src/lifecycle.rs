@@ -46,6 +46,8 @@ use tokio::time::{sleep, timeout};
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const VISIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Only between a host's upgrade and the site's. Until it hears of that, a host merely writes the earlier formats.
+const FLOOR_INTERVAL: Duration = Duration::from_secs(2);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 /// Lets the operator who asked for an evacuation hear that it is done.
 const LAST_WORDS: Duration = Duration::from_millis(50);
@@ -103,6 +105,7 @@ pub async fn start(
     until_etcd_answers(async || etcd.record_certificate(&certificate, &host.name).await).await?;
     // A command that revokes after this finds the host registered, and tells it.
     until_etcd_answers(async || revocations.merge_with_etcd().await).await?;
+    let floor = until_etcd_answers(async || etcd.floor().await).await?.map_or(0, |(_, floor)| floor);
     let Whereabouts { address, is_forwarded, .. } = whereabouts;
     let daemon = Daemon { name: host.name.clone(), run: me.run, address, is_forwarded };
     let membership = join(&etcd, me, host).await?;
@@ -111,6 +114,8 @@ pub async fn start(
         Presence::begin(array.clone(), cluster, etcd.clone(), daemon, certificate, membership.members()).await;
 
     let (mailbox, addresses, evacuation) = (Mailbox::new()?, Addresses::new(etcd.clone()), Arc::<Notify>::default());
+    mailbox.post(Event::Floor(floor));
+    tokio::spawn(follow_floor(floor, etcd.clone(), mailbox.clone()));
     tokio::spawn(follow_members(membership.members(), addresses.clone(), mailbox.clone()));
     let fence_agent = agent.map(|agent| Arc::new(FenceAgent::new(agent, etcd.clone(), array.clone())));
     let (stranded_sender, stranded) = watch::channel(Stranded::new());
@@ -360,6 +365,19 @@ async fn join(etcd: &Etcd, me: Incarnation, host: &HostConfig) -> anyhow::Result
     let membership = etcd.join(LiveHost { member, name, address, visit, release: blockpool_host::Release::OWN });
     membership.members().wait_for(|roster| roster.hosts.iter().any(|live| live.member.id == me)).await?;
     Ok(membership)
+}
+
+/// The floor never falls, and can't rise beyond this host's level.
+async fn follow_floor(mut floor: u32, etcd: Etcd, mailbox: Mailbox) {
+    while floor < blockpool_host::Release::OWN.level {
+        sleep(FLOOR_INTERVAL).await;
+        if let Ok(Some((_, now))) = etcd.floor().await
+            && now > floor
+        {
+            floor = now;
+            mailbox.post(Event::Floor(floor));
+        }
+    }
 }
 
 async fn follow_members(mut members: watch::Receiver<Arc<Roster>>, addresses: Addresses, mailbox: Mailbox) {

@@ -48,6 +48,7 @@ pub enum Event {
     HasClient(Token, oneshot::Sender<bool>),
     HangUp(Token, oneshot::Sender<()>),
     FirstBlock(DiskId, Box<Head>, BlockAsker),
+    Floor(u32),
     Images(blockpool_host::ImageList),
     Boots(DiskId, oneshot::Sender<Vec<blockpool_host::DiskBoot>>),
     Warm(Image, oneshot::Sender<()>),

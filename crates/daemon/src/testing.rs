@@ -29,7 +29,7 @@ pub fn negotiated(disk: u64, access: Access, via: Transport) -> Negotiated<Opene
         guessed_size: None,
         is_outdated: false,
         guessed_content: None,
-        pinned_writer: None,
+        pinned_version: None,
     };
     let (export, volumes) = (Export::Disk(Box::new(export)), Vec::new());
     let export = Opened {

@@ -101,6 +101,8 @@ pub enum Input {
     CancelCommand {
         tag: u64,
     },
+    /// The site's floor (D14). The host writes only the first formats until it has heard of a higher one.
+    Floor(u32),
     /// All images of the cluster, which this host's cell is to prewarm. One host of the cell gets this, again and again.
     Images(blockpool_pool::ImageList),
     /// Load the image's boot trace into the pool of this host's cell.

@@ -40,6 +40,7 @@ impl Message {
 
 /// The first level that can read this message of the log, with all that is nested in it.
 fn level_of(message: &blockpool_disk::Message) -> u32 {
+    use blockpool_block::AttachmentChange::Undo;
     use blockpool_block::FolderOp::{CreateFrom, Find};
     use blockpool_disk::message::{Errand, Message as Log, Question};
     match message {
@@ -47,6 +48,7 @@ fn level_of(message: &blockpool_disk::Message) -> u32 {
         Log::Ask { question: Question::Errand(Errand::Folder(CreateFrom { .. } | Find { .. })), .. } => {
             Release::FIRST_LEVEL + 1
         }
+        Log::Ask { question: Question::ChangeAttachments { change: Undo { .. }, .. }, .. } => Release::FIRST_LEVEL + 1,
         Log::Append(..)
         | Log::Mark { .. }
         | Log::Held(..)

@@ -23,6 +23,9 @@ const FLUSH_WITHIN: Duration = Duration::from_secs(10);
 pub struct Parting {
     /// Takes the place of the VM's token. Only memory that names it can be resumed.
     pub last_writer: Option<Token>,
+    /// The disk's version before a start that is undone. It gets that back.
+    #[serde(default)]
+    pub version: Option<Token>,
     pub marks: MarkChange,
     /// The manager doesn't know. A disk with auto-reset then counts as saved, since its VM's next boot resets it anyway.
     pub may_be_saved: bool,
@@ -36,10 +39,11 @@ pub struct Parting {
 
 impl Parting {
     /// Undoes an attach to this head, if the guest has never had the disk.
-    pub fn back_to(Head { attachments, marks, .. }: &Head, is_overlaid: bool) -> Parting {
+    pub fn back_to(head @ Head { attachments, marks, .. }: &Head, is_overlaid: bool) -> Parting {
         let VmMarks { used, saved, overlaid, .. } = *marks;
         Parting {
             last_writer: attachments.last_writer.filter(|last| attachments.standing(*last) == Standing::Revoked),
+            version: head.version(),
             marks: MarkChange {
                 used: Some(used),
                 saved: Some(saved),
@@ -71,9 +75,12 @@ impl Operator {
             let saved = parting.marks.saved.or((parting.may_be_saved && head.switches.auto_reset).then_some(true));
             // A reserved token becomes the last writer in this very rename, if it has written.
             let is_last = [head.attachments.last_writer, head.reserved()].contains(&Some(token));
-            let change = match parting.last_writer {
-                Some(memory) => AttachmentChange::Save { token, memory },
-                None => AttachmentChange::Retire(token),
+            let change = match (parting.last_writer, parting.version.filter(|_| head.stored_version.is_some())) {
+                (earlier, Some(version)) => {
+                    AttachmentChange::Undo { token, last_writer: earlier.unwrap_or(token.retired()), version }
+                }
+                (Some(memory), None) => AttachmentChange::Save { token, memory },
+                (None, None) => AttachmentChange::Retire(token),
             };
             Ok((change, if is_last { MarkChange { saved, ..parting.marks } } else { MarkChange::NONE }))
         })
@@ -199,6 +206,11 @@ impl Operator {
         Ok(())
     }
 
+    /// Whether the site's floor lets a disk keep its [`Head::version`] when its VM ends.
+    pub async fn keeps_versions(&self) -> Result<bool> {
+        Ok(self.etcd.floor().await?.is_some_and(|(_, floor)| floor >= Head::VERSION_FLOOR))
+    }
+
     /// Each changes whenever its name gets another writer, or other content in one step.
     pub async fn versions_of(&self, names: &BTreeSet<&str>) -> Result<Versions> {
         let mut versions = Versions::new();
@@ -216,7 +228,7 @@ impl Operator {
                     self.look_up(&record).await?.1.snapshot(snapshot).map_or(0, |it| it.id),
                     0,
                 ]),
-                Some(Named::Disk(record)) => Pin::of(record.id, &self.head(&record).await?).version(),
+                Some(Named::Disk(record)) => Pin::of(record.id, &self.head(&record).await?).sum(),
                 Some(Named::Image(image)) => version_of([image.id.0, 0, 0]),
                 _ => version_of([0; 3]),
             };

@@ -23,10 +23,10 @@ impl Operator {
 
     /// Gives the head under which the command is done. None if that takes a host, or the head has changed meanwhile.
     pub(crate) async fn without_host(&self, disk: &DiskRecord, command: &Command) -> Result<Option<Head>> {
-        use AttachmentChange::{Detach, HandoverFrom, HandoverTo, Retire, Save};
+        use AttachmentChange::{Detach, HandoverFrom, HandoverTo, Retire, Save, Undo};
         let (change, marks, seen) = match *command {
             Command::ChangeAttachments {
-                change: it @ (Detach(_) | Retire(_) | Save { .. } | HandoverFrom(_) | HandoverTo(_)),
+                change: it @ (Detach(_) | Retire(_) | Save { .. } | Undo { .. } | HandoverFrom(_) | HandoverTo(_)),
                 marks,
                 seen,
             } => (Some(it), marks, seen),
@@ -69,6 +69,9 @@ impl Operator {
         let mut next = head.clone();
         if succession != head.as_it_is() {
             next = head.successor(next_epoch(&head, None)?, succession);
+            if self.keeps_versions().await? {
+                next = next.with_version_after(&head).after_undo(change);
+            }
             if !self.replace_head(disk.id, Some(&head), next.clone()).await? {
                 return Ok(None);
             }

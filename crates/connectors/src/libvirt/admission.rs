@@ -1,6 +1,7 @@
 //! Whether a VM may have a disk. Nothing here changes a disk.
 
 use super::domain::{Domain, Layer, Uuid};
+use super::lineage::is_only_read_since;
 use super::stamp::{SaveNames, Stamp};
 use super::wanted::Wanted;
 use crate::manager::site::Site;
@@ -43,6 +44,18 @@ pub fn for_revert(snapshot: &Stamp, shared: &Versions) -> Result<()> {
              or in the file for `virsh create`, and otherwise {BOOT}"
         );
     }
+    Ok(())
+}
+
+/// Nor does any snapshot hold an attached disk that is read-only, or lies under an overlay.
+pub fn for_revert_on(snapshot: &Stamp, Wanted { disk, layer, .. }: &Wanted, head: &Head) -> Result<()> {
+    let then = snapshot.token(disk).filter(|_| snapshot.has_lineage && !layer.is_written());
+    ensure!(
+        then.is_none_or(|then| is_only_read_since(then, head.version())),
+        "disk {disk} has been reset or has had a writer since this snapshot, which doesn't hold it, so the guest would mix \
+         two contents; if that is certain to do no harm, remove lineage=\"yes\" with `virsh snapshot-edit`, or from the \
+         file for `virsh create`, and otherwise {BOOT}"
+    );
     Ok(())
 }
 

@@ -1,23 +1,25 @@
 //! Tells `prepare`, through the VM's XML, that it is called for a migration or a restore.
 
-use super::domain::Domain;
+use super::domain::{Domain, Source};
 use super::files::Files;
+use super::lineage::draw_token;
 use super::stamp::{Announcement, Stamp, Way};
 use crate::manager::site::Site;
 use anyhow::{Result, ensure};
-use blockpool_block::Token;
 use std::collections::BTreeMap;
 
 /// Gives the serial number that the ledger must note, and the new XML.
 ///
 /// That has the tokens that `prepare` will attach, so the VM has its stamp even for a save that is waiting already.
-pub fn announce<'a>(domain: &Domain, way: Way, disks: impl Iterator<Item = &'a String>) -> Result<(u64, String)> {
+pub fn announce<'a>(domain: &Domain, way: Way, disks: impl Iterator<Item = &'a Source>) -> Result<(u64, String)> {
     let serial = rand::random();
-    let tokens = BTreeMap::from_iter(disks.map(|disk| (disk.clone(), Token(rand::random()))));
-    let Stamp { tokens: earlier, mut unplugged, shared, .. } = domain.stamp.clone();
+    // `prepare` goes on only if the disk is as the stamp's token has left it.
+    let draw = |Source { disk, layer, .. }: &Source| (disk.clone(), draw_token(*layer, domain.stamp.token(disk)));
+    let tokens = BTreeMap::from_iter(disks.map(draw));
+    let Stamp { tokens: earlier, mut unplugged, shared, has_lineage, .. } = domain.stamp.clone();
     unplugged.extend(earlier);
     unplugged.retain(|disk, _| !tokens.contains_key(disk));
-    let element = Stamp { serial: Some(serial), unplugged, shared, ..Stamp::new(tokens) }
+    let element = Stamp { serial: Some(serial), unplugged, shared, has_lineage, ..Stamp::new(tokens) }
         .to_xml_with(&Announcement { way, from: domain.stamp.clone() })?;
     Ok((serial, domain.xml_with_stamp(&element)))
 }

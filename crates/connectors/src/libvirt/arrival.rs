@@ -2,6 +2,7 @@
 
 use super::domain::{Domain, Layer};
 use super::files::Files;
+use super::lineage::draw_token;
 use super::notes::{Restored, Stage, Unstarted};
 use super::stamp::{Announcement, Way};
 use super::wanted::Wanted;
@@ -46,6 +47,9 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
     site.ledger.note_earlier_save(vm, save_file::identity_of(&files.managed_save))?;
     let shared = operator.versions_of(&site.shared_by(domain)).await?;
     site.ledger.note_shared(vm, &shared)?;
+    if operator.keeps_versions().await? {
+        site.ledger.note_lineage(vm)?;
+    }
     if announcement.is_some() {
         site.ledger.note_unplugged(vm, &domain.stamp.unplugged)?;
     }
@@ -92,6 +96,11 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
     // A revert ends the VM, and starts it from the snapshot's XML, which has the stamp of that time, if any.
     let has_live_xml = domain.stamp.serial.map(|serial| files.is_defined_with(serial)).transpose()? == Some(false);
     let is_snapshots = files.has_snapshot_with(domain.stamp.serial)?;
+    if announcement.is_none() && has_live_xml && files.has_memory_with(domain.stamp.serial)? {
+        for (wanted, Verdict { head, .. }) in wanted.iter().zip(&verdicts) {
+            admission::for_revert_on(&domain.stamp, wanted, head)?;
+        }
+    }
     if announcement.is_none() && has_live_xml && is_snapshots {
         admission::for_revert(&domain.stamp, &shared)?;
         // The end of the VM has made this the last writer of all its disks, also of those that had left it.
@@ -129,6 +138,7 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
         match (announcement.map(|it| it.way), &mode) {
             (None, _) if is_revert(disk, &head).await? => {
                 let head = newcomer.make_ready(disk, Event::Return).await?;
+                let token = draw_token(wanted.layer, head.version());
                 if wanted.layer != Layer::Backing && operator.is_unfit_for_boot(disk, &head).await? {
                     unstarted.borrow_mut().spared.push(token);
                 }
@@ -218,7 +228,7 @@ impl Newcomer<'_> {
         loop {
             let head =
                 self.make_ready(disk, if wanted.layer == Layer::Backing { Event::Return } else { Event::Boot }).await?;
-            let token = Token(rand::random());
+            let token = draw_token(wanted.layer, head.version());
             match self.attach(wanted, token, AttachMode::Start, &head).await {
                 Err(error)
                     if matches!(error.downcast_ref(), Some(CommandError::Overtaken))
@@ -291,6 +301,9 @@ impl Newcomer<'_> {
         let mut undo = Parting::back_to(head, wanted.layer == Layer::Backing);
         // That mark is the running source's. With it the undo would wait for a handover, as a save's does.
         undo.marks.saved.take_if(|_| matches!(mode, AttachMode::Incoming { .. }));
+        // A copy of the storage writes to the disk before the guest has it.
+        undo.version
+            .take_if(|_| matches!(mode, AttachMode::Reserve { after } if after == self.domain.uuid.failed_copy()));
         (self.note_undo)(token, undo)?;
         self.site.ledger.hold(&self.domain.uuid, &Held { disk: wanted.disk.clone(), token })?;
         let restarts_at_poweroff = Some(self.domain.restarts_on_poweroff && wanted.layer.is_written());

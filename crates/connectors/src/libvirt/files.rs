@@ -53,15 +53,23 @@ impl Files {
         Ok(!self.snapshots_with(serial)?.is_empty())
     }
 
-    /// The names of the snapshots to which libvirt can revert the VM, and that have the stamp with this serial number, or
-    /// have none either. With a disk on the network, those are only internal ones.
+    /// Whether a snapshot with the VM's memory has this stamp. libvirt reverts to an external one if each disk has an overlay.
+    pub fn has_memory_with(&self, serial: Option<u64>) -> Result<bool> {
+        Ok(!self.find_snapshots(serial, |snapshot| !has_memory_in(snapshot, "no"))?.is_empty())
+    }
+
+    /// The names of the internal snapshots that have the stamp with this serial number, or have none either.
     pub fn snapshots_with(&self, serial: Option<u64>) -> Result<Vec<String>> {
+        self.find_snapshots(serial, |snapshot| !has_memory_in(snapshot, "no") && !has_memory_in(snapshot, "external"))
+    }
+
+    fn find_snapshots(&self, serial: Option<u64>, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<String>> {
         let mut names = Vec::new();
         for entry in unless_missing(&self.snapshots, fs::read_dir(&self.snapshots))?.into_iter().flatten() {
             let path = entry?.path();
             let snapshot = text_of(&path)?;
             let is_alike = serial.map_or(!snapshot.contains(NAMESPACE), |it| snapshot.contains(&it.to_string()));
-            if is_alike && !is_external(&snapshot) {
+            if is_alike && is_wanted(&snapshot) {
                 names.extend(path.file_stem().map(|name| name.to_string_lossy().into_owned()));
             }
         }
@@ -89,8 +97,8 @@ impl Files {
     }
 }
 
-fn is_external(snapshot: &str) -> bool {
-    ["no", "external"].iter().any(|place| snapshot.contains(&format!("<memory snapshot='{place}'")))
+fn has_memory_in(snapshot: &str, place: &str) -> bool {
+    snapshot.contains(&format!("<memory snapshot='{place}'"))
 }
 
 /// The VM's living process.

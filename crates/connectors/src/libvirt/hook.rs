@@ -69,7 +69,7 @@ async fn answer(config: &Path, files: &Files, call: Call<'_>, xml: &str) -> Resu
     };
     let wanted = site.wanted_by(&domain);
     let is_other_vm = wanted.as_ref().is_ok_and(Vec::is_empty);
-    let announce = |way| announcing::announce(&domain, way, site.named_sources(&domain).map(|source| &source.disk));
+    let announce = |way| announcing::announce(&domain, way, site.named_sources(&domain));
     // The restore or migration of a VM with no disk to attach is not announced, so only its QEMU shows that it boots.
     let is_new_start = match call {
         Call::Prepare => !is_other_vm && wanted.is_ok() && domain.announcement.is_none(),

@@ -12,6 +12,7 @@ mod domain;
 mod early_snapshots;
 mod files;
 mod hook;
+mod lineage;
 mod newcomers;
 mod notes;
 mod pin;

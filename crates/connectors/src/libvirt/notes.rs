@@ -168,6 +168,15 @@ impl Ledger {
         put(&self.path("shared", vm), versions)
     }
 
+    pub fn note_lineage(&self, vm: &Uuid) -> Result<()> {
+        put(&self.path("lineage", vm), &())
+    }
+
+    /// See [`super::stamp::Stamp::has_lineage`].
+    pub fn has_lineage(&self, vm: &Uuid) -> bool {
+        self.path("lineage", vm).exists()
+    }
+
     pub fn restored(&self, vm: &Uuid) -> Result<Option<Restored>> {
         get(&self.path("restored", vm))
     }
@@ -226,7 +235,7 @@ impl Ledger {
     /// Dismisses the VM's watcher too.
     pub fn forget_run(&self, vm: &Uuid) -> Result<()> {
         self.set_watcher(vm, None)?;
-        ["uncopied", "outrun", "shared", "unplugged", "restored", "resumed", "saving", "earlier-save"]
+        ["uncopied", "outrun", "shared", "lineage", "unplugged", "restored", "resumed", "saving", "earlier-save"]
             .iter()
             .try_for_each(|folder| remove(&self.path(folder, vm)))
     }

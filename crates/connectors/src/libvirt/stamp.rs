@@ -30,6 +30,8 @@ pub struct Stamp {
     pub serial: Option<u64>,
     /// Its host's libvirt doesn't tell the hook that a VM has migrated.
     pub cannot_migrate: bool,
+    /// The site's disks kept their versions when the VM arrived, so a revert can judge them by these tokens.
+    pub has_lineage: bool,
     /// By the names of the disks.
     pub tokens: BTreeMap<String, Token>,
     /// The last tokens of the disks that had left the VM before a migration or a save.
@@ -101,6 +103,7 @@ impl Stamp {
         Ok(Stamp {
             serial: element.attribute("serial").map(str::parse).transpose().context(DAMAGED)?,
             cannot_migrate: element.attribute("migrates") == Some("no"),
+            has_lineage: element.attribute("lineage") == Some("yes"),
             tokens: entries("disk", "token")?,
             unplugged: entries("unplugged", "token")?,
             resumed: entries("resumed", "token")?,
@@ -141,6 +144,7 @@ impl Stamp {
             namespace.map(|it| ("xmlns", it)),
             serial.as_deref().map(|it| ("serial", it)),
             self.cannot_migrate.then_some(("migrates", "no")),
+            self.has_lineage.then_some(("lineage", "yes")),
         ];
         writer.create_element(tag).with_attributes(attributes.into_iter().flatten()).write_inner_content(|writer| {
             let entries = (self.tokens.iter().map(|(disk, token)| ("disk", disk, "token", *token)))

@@ -461,6 +461,7 @@ fn unstamp_definition(vm: &Uuid, files: &Files) -> Result<()> {
 fn next_stamp(site: &Site, vm: &Uuid, watcher: u64) -> Result<Stamp> {
     let stamp = Stamp {
         cannot_migrate: !virsh::gives_reasons(),
+        has_lineage: site.ledger.has_lineage(vm),
         unplugged: site.ledger.unplugged(vm)?,
         resumed: site.ledger.resumed(vm)?,
         shared: site.ledger.shared_at_arrival(vm)?,

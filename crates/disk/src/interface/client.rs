@@ -47,8 +47,8 @@ pub struct Export {
     /// The [`Head::content_since`] of an [`crate::Outcome::Guessed`], which may be later than that of `head`. It is checked
     /// with the size.
     pub guessed_content: Option<u32>,
-    /// The [`Head::writer`] that its pinned name stands for. It gets only failures once a later head has another (R36).
-    pub pinned_writer: Option<Option<Token>>,
+    /// The [`Head::version`] that its pinned name stands for. It gets only failures once a later head has another (R36).
+    pub pinned_version: Option<Option<Token>>,
     /// The client has come back, and the name has since come to mean other content. It gets only failures (D16).
     pub is_outdated: bool,
 }

@@ -61,7 +61,7 @@ pub enum Outcome {
     Guessed {
         known: Head,
         content_since: u32,
-        last_writer: Option<Token>,
+        version: Option<Token>,
         description: Description,
     },
 }

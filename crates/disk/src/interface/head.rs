@@ -23,6 +23,9 @@
 //! restarts at poweroff. Five bits are spare. An earlier release refuses a head that has one of them, so it may be set only
 //! once the site's floor has been raised.
 //!
+//! From floor 2, the token field of an absent attachment holds the disk's version: that of the incoming one, or else that
+//! of the current one.
+//!
 //! An `h2-` name has the same fields. Its hash lacks the `h3` with which the present one begins, and its prefix
 //! says that 0.3.0 made the epoch.
 //!
@@ -57,6 +60,9 @@ pub struct Head {
     /// The number of the epoch that made the disk, or began its last reset, revert or reopen. A connection or a command
     /// from before that was about other content (D16).
     pub content_since: u32,
+    /// See [`Head::version`]. It is None below [`Head::VERSION_FLOOR`], and while there are two attachments, which leave it
+    /// no room. It is never zero.
+    pub stored_version: Option<Token>,
     /// The only session that may write a plain disk's home volume (S13).
     pub home_writer: Option<SessionId>,
     pub switches: Switches,
@@ -166,6 +172,9 @@ impl Head {
     /// Every name is this long, so that a rename needs no room on the array.
     pub const NAME_BYTES: usize = 214;
 
+    /// The lowest floor at which a head may store its version. 0.4.0 can't read one that does.
+    pub const VERSION_FLOOR: u32 = 2;
+
     /// That of a new disk.
     pub fn first(epoch: Epoch, base: Position) -> Head {
         let (attachments, marks, home_writer, switches, needs_upkeep, undoes_strays) = Default::default();
@@ -177,6 +186,7 @@ impl Head {
             marks,
             attachments_since: epoch.number,
             content_since: epoch.number,
+            stored_version: None,
             home_writer,
             switches,
             needs_upkeep,
@@ -214,9 +224,15 @@ impl Head {
         current.filter(|_| self.marks.saved && current != self.attachments.last_writer)
     }
 
-    /// The last writer, as a pinned name holds it. A token that is only reserved counts, since a restored VM writes with it.
+    /// The last writer. A token that is only reserved counts, since a restored VM writes with it.
     pub fn writer(&self) -> Option<Token> {
         self.reserved().or(self.attachments.last_writer)
+    }
+
+    /// Names the content for those who only read it (R36): the token that was current last, or a random number if the
+    /// content has been replaced since. A head that stores none gives what 0.4.0 has put into its pinned names.
+    pub fn version(&self) -> Option<Token> {
+        self.stored_version.or(self.writer())
     }
 
     pub fn is_notice(&self) -> bool {
@@ -286,8 +302,8 @@ impl Head {
         bytes.put_u8(self.flags() | pack([self.marks.used, self.marks.saved, self.marks.overlaid]) << 5);
         bytes.put_u8(flags_of(current) | flags_of(incoming) << 3 | writers << 6);
         bytes.put_u8(pack([self.is_alone, self.inherits_log, self.marks.restarts_at_poweroff]));
-        put_attachment(bytes, current);
-        put_attachment(bytes, incoming);
+        put_attachment(bytes, current, self.stored_version.filter(|_| incoming.is_some()));
+        put_attachment(bytes, incoming, self.stored_version);
         bytes.put_u64(last_writer.map_or(0, |token| token.0));
         bytes.put_u32(self.attachments_since);
         bytes.put_u64(self.home_writer.map_or(0, |session| session.0));
@@ -301,6 +317,8 @@ impl Head {
         let ([used, saved, overlaid], [has_last_writer, has_home_writer]) = (unpack(flags >> 5), unpack(present >> 6));
         let [is_alone, inherits_log, restarts_at_poweroff] = unpack(more);
         let (current, incoming) = (get_attachment(present, bytes), get_attachment(present >> 3, bytes));
+        let stored_version = incoming.err().or(current.err()).filter(|version| version.0 != 0);
+        let (current, incoming) = (current.ok(), incoming.ok());
         let last_writer = has_last_writer.then_some(Token(bytes.get_u64()));
         Head {
             attachments: Attachments { current, incoming, last_writer },
@@ -308,6 +326,7 @@ impl Head {
             attachments_since: bytes.get_u32(),
             home_writer: has_home_writer.then_some(SessionId(bytes.get_u64())),
             content_since: bytes.get_u32(),
+            stored_version,
             is_alone,
             inherits_log,
             ..Head::first(epoch, Position::from_fields(&base)).with_flags(flags)
@@ -318,7 +337,7 @@ impl Head {
         bytes.put_slice(&self.base.to_bytes());
         for attachment in [self.attachments.current, self.attachments.incoming] {
             bytes.put_u8(flags_of(attachment));
-            put_attachment(bytes, attachment);
+            put_attachment(bytes, attachment, None);
         }
         put_optional(bytes, self.attachments.last_writer.map(|token| token.0));
         bytes.put_u32(self.attachments_since);
@@ -331,7 +350,7 @@ impl Head {
     fn get_first_format(epoch: Epoch, bytes: &mut &[u8]) -> Option<Head> {
         let mut base = [0; Position::BYTES];
         bytes.copy_to_slice(&mut base);
-        let [current, incoming] = [(); 2].map(|()| get_attachment(bytes.get_u8(), bytes));
+        let [current, incoming] = [(); 2].map(|()| get_attachment(bytes.get_u8(), bytes).ok());
         let attachments = Attachments { current, incoming, last_writer: get_optional(bytes).map(Token) };
         let (attachments_since, home_writer) = (bytes.get_u32(), get_optional(bytes).map(SessionId));
         let head = Head::first(epoch, Position::from_bytes(&base)?).with_flags(bytes.get_u8());
@@ -419,16 +438,17 @@ fn flags_of(attachment: Option<Attachment>) -> u8 {
     attachment.map_or(0, |it| pack([true, it.name.is_some(), it.multi_conn]))
 }
 
-fn put_attachment(bytes: &mut Vec<u8>, attachment: Option<Attachment>) {
-    bytes.put_u64(attachment.map_or(0, |it| it.token.0));
+fn put_attachment(bytes: &mut Vec<u8>, attachment: Option<Attachment>, if_absent: Option<Token>) {
+    bytes.put_u64(attachment.map(|it| it.token).or(if_absent).map_or(0, |token| token.0));
     bytes.put_u32(attachment.map_or(0, |it| it.host.0));
     bytes.put_u64(attachment.and_then(|it| it.name).map_or(0, |name| name.0));
 }
 
-fn get_attachment(flags: u8, bytes: &mut &[u8]) -> Option<Attachment> {
+/// For an absent one, it gives what is in its token field.
+fn get_attachment(flags: u8, bytes: &mut &[u8]) -> Result<Attachment, Token> {
     let (token, host) = (Token(bytes.get_u64()), HostId(bytes.get_u32()));
     let name = (flags & 2 != 0).then_some(AttachmentName(bytes.get_u64()));
-    (flags & 1 != 0).then_some(Attachment { token, host, name, multi_conn: flags & 4 != 0 })
+    (flags & 1 != 0).then_some(Attachment { token, host, name, multi_conn: flags & 4 != 0 }).ok_or(token)
 }
 
 #[cfg(test)]
@@ -450,6 +470,7 @@ mod tests {
             marks: VmMarks { used: true, overlaid: true, ..VmMarks::default() },
             attachments_since: 11,
             content_since: 9,
+            stored_version: None,
             home_writer: Some(SessionId(0)),
             switches: Switches { durable_flush: false, write_through: true, auto_reset: false },
             needs_upkeep: true,
@@ -500,6 +521,16 @@ mod tests {
             Head { marks: VmMarks { restarts_at_poweroff: true, ..VmMarks::default() }, ..fullest() },
             first,
         ] {
+            assert_eq!(Head::try_from(head.name()), Ok(head));
+        }
+    }
+
+    #[test]
+    fn a_version_is_stored_beside_any_one_attachment() {
+        let both = fullest().attachments;
+        for (current, incoming) in [(None, None), (both.current, None), (None, both.incoming)] {
+            let attachments = Attachments { current, incoming, ..both };
+            let head = Head { attachments, stored_version: Some(Token(77)), ..fullest() };
             assert_eq!(Head::try_from(head.name()), Ok(head));
         }
     }

@@ -1,7 +1,7 @@
 //! What follows from one head to the next. Hosts and commands both make their heads here.
 
 use super::head::{Head, Switches, Tenure, VmMarks};
-use blockpool_block::Attachments;
+use blockpool_block::{AttachmentChange, Attachments, Token};
 use blockpool_store::{Epoch, Position};
 
 /// What the maker of a head decides.
@@ -46,7 +46,35 @@ impl Head {
             tenure,
             ..self.clone()
         };
-        head.renewed(epoch)
+        let head = head.renewed(epoch);
+        // Only a site that has raised its floor has such a head.
+        if self.stored_version.is_some() { head.with_version_after(self) } else { head }
+    }
+
+    /// For a successor of `before`, on a site that has reached [`Head::VERSION_FLOOR`].
+    pub fn with_version_after(self, before: &Head) -> Head {
+        let current = |head: &Head| head.attachments.current.map(|current| current.token);
+        let version = match current(&self) {
+            _ if self.starts_afresh() => Some(Token(self.epoch.nonce)),
+            Some(token) if current(before) != Some(token) => Some(token),
+            _ => before.version(),
+        };
+        self.with_version(version)
+    }
+
+    /// Gives the earlier version back, if this change undoes the attach that has brought the present one.
+    pub fn after_undo(self, change: Option<AttachmentChange>) -> Head {
+        match change {
+            Some(AttachmentChange::Undo { token, version, .. }) if self.stored_version == Some(token) => {
+                self.with_version(Some(version))
+            }
+            _ => self,
+        }
+    }
+
+    fn with_version(self, version: Option<Token>) -> Head {
+        let has_room = self.attachments.iter().count() < 2;
+        Head { stored_version: version.filter(|version| has_room && version.0 != 0), ..self }
     }
 
     /// The same, once the guest of its [reserved](Head::reserved) token is known to have written (A2).

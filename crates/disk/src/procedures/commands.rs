@@ -102,8 +102,8 @@ async fn guess(disk: &Disk) -> Option<Outcome> {
         _ => Box::pin(recorded_view(disk, &head)).await?,
     };
     let known = disk.state().head().filter(|known| !known.supersedes(head.epoch))?.clone();
-    let (content_since, last_writer) = (head.content_since, head.writer());
-    Some(Outcome::Guessed { known, content_since, last_writer, description: view.description().clone() })
+    let (content_since, version) = (head.content_since, head.version());
+    Some(Outcome::Guessed { known, content_since, version, description: view.description().clone() })
 }
 
 /// For an owner that is silent, or waits for etcd. None while a later checkpoint, which may count, has another size.
@@ -151,8 +151,8 @@ async fn create(disk: &Disk, description: Description) -> Result<Head> {
 
 /// A change that leaves the writer as it is goes to a living owner, whose own takeover doesn't disturb the guest.
 async fn change_attachments(disk: &Disk, change: AttachmentChange, marks: MarkChange, seen: u32) -> Result<Head> {
-    use AttachmentChange::{AttachIncoming, Detach, Retire, Save};
-    if let AttachIncoming { .. } | Detach(_) | Retire(_) | Save { .. } = change {
+    use AttachmentChange::{AttachIncoming, Detach, Retire, Save, Undo};
+    if let AttachIncoming { .. } | Detach(_) | Retire(_) | Save { .. } | Undo { .. } = change {
         let head = look(disk).await?;
         if let Some(owner) = head.owner().filter(|owner| *owner != disk.io.me)
             && let question = (Question::ChangeAttachments { change, marks, seen })

@@ -26,7 +26,7 @@ pub(crate) struct ImageRead {
 }
 
 pub(crate) fn connect(disk: &Disk, id: ConnectionId, export: Export) {
-    let Export { head, token, snapshot, guessed_size, guessed_content, pinned_writer, is_outdated, .. } = export;
+    let Export { head, token, snapshot, guessed_size, guessed_content, pinned_version, is_outdated, .. } = export;
     let content_since = guessed_content.unwrap_or(head.content_since);
     disk.learn(&head);
     disk.change(|state| {
@@ -58,7 +58,7 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, export: Export) {
         let mut premise = if is_outdated {
             Premise::Broken
         } else {
-            let pin = pinned_writer.map(|writer| (head.epoch.number, writer));
+            let pin = pinned_version.map(|version| (head.epoch.number, version));
             Premise::Holds { content_since, is_size_known: guessed_size.is_none(), pin }
         };
         premise.review(state.head().expect("a head has just been learnt"));
@@ -306,9 +306,17 @@ fn begin_read(disk: &Disk, state: &mut State, id: RequestId, range: BlockRange) 
     None
 }
 
-/// A plain clone has a copy of its image.
-pub(crate) fn handle_failed_image_read(disk: &Disk, id: RequestId, range: BlockRange) {
+/// The pool's answer to an [`ImageRead`]. The connection may have lost its token (A4) or its premise (D16) meanwhile.
+pub(crate) fn end_image_read(disk: &Disk, id: RequestId, range: BlockRange, blocks: Option<Vec<Block>>) {
     let state = &mut *disk.state();
+    let Some(connection) = state.connections.get(&id.connection) else { return };
+    match blocks {
+        _ if connection.is(Standing::Revoked) => return disk.io.reply(id, Reply::Revoked),
+        _ if connection.premise == Premise::Broken => return disk.io.reply(id, Reply::Failed),
+        Some(blocks) => return disk.io.reply(id, Reply::Blocks(blocks)),
+        None => {}
+    }
+    // A plain clone has a copy of its image.
     if state.last_view.as_ref().is_some_and(|view| view.description().home.is_none()) {
         return disk.io.reply(id, Reply::Failed);
     }

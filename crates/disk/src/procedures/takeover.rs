@@ -281,7 +281,11 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
     let is_at_work = matches!(tenure, Tenure::Open { .. }) || matches!(aim, Aim::Tidy { is_done: false, .. });
     let Plan { attachments, marks, switches, needs_upkeep, .. } = *plan;
     let next = Succession { tenure, base: log.mark, attachments, marks, switches, needs_upkeep, replaces_content };
-    let next = head.successor(Epoch { number, nonce: disk.io.random() }, next);
+    let mut next = head.successor(Epoch { number, nonce: disk.io.random() }, next);
+    if disk.site_floor.get() >= Head::VERSION_FLOOR {
+        next = next.with_version_after(head);
+    }
+    let next = next.after_undo(if let Aim::Attach { change, .. } = aim { Some(*change) } else { None });
     Ok(Head {
         home_writer: home_writer(disk, &disk.state(), newest, plan, log, is_at_work),
         // Only a reopen makes a log that no holder has had.

@@ -49,7 +49,7 @@ pub(crate) enum Access {
 /// What its client was told in the handshake (D16).
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Premise {
-    /// The content is that of this [`crate::Head::content_since`]. For a pinned name, heads after that epoch have that writer.
+    /// The content is that of this [`crate::Head::content_since`]. For a pinned name, heads after that epoch have that version.
     Holds { content_since: u32, is_size_known: bool, pin: Option<(u32, Option<Token>)> },
     /// For good. The connection stays open, since QEMU would connect again and go on.
     Broken,
@@ -57,9 +57,9 @@ pub(crate) enum Premise {
 
 impl Premise {
     pub fn review(&mut self, head: &crate::Head) {
-        let is_other_writer = |(epoch, writer)| head.epoch.number > epoch && head.writer() != writer;
+        let is_other_version = |(epoch, version)| head.epoch.number > epoch && head.version() != version;
         if matches!(*self, Premise::Holds { content_since, pin, .. }
-            if content_since < head.content_since || pin.is_some_and(is_other_writer))
+            if content_since < head.content_since || pin.is_some_and(is_other_version))
         {
             *self = Premise::Broken;
         }

@@ -116,7 +116,7 @@ impl Rig {
             guessed_size: Some(size_bytes..=size_bytes),
             is_outdated: false,
             guessed_content: None,
-            pinned_writer: None,
+            pinned_version: None,
         };
         self.give(host, self.now, move |disks| disks.handle_connect(connection, export));
         Client { host, connection }
@@ -131,7 +131,7 @@ impl Rig {
             guessed_size: None,
             is_outdated: false,
             guessed_content: None,
-            pinned_writer: None,
+            pinned_version: None,
         };
         self.give(host, self.now, move |disks| disks.handle_connect(connection, export));
     }

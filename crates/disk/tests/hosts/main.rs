@@ -32,6 +32,7 @@ mod snapshots;
 mod succession;
 mod troubles;
 mod upkeep;
+mod versions;
 
 use blockpool_block::AttachmentChange;
 use blockpool_disk::{Command, Reply, Tenure};

@@ -381,7 +381,7 @@ impl<A> Site<A> {
             guessed_size: None,
             is_outdated: false,
             guessed_content: None,
-            pinned_writer: None,
+            pinned_version: None,
         };
         self.tell(to, Input::Connect { connection, export: Export::Disk(Box::new(export)), hits: None });
     }

@@ -121,3 +121,62 @@ fn a_read_only_disk_is_plugged_in_by_its_pinned_name_with_no_attachment() {
     assert!(fs::read_to_string(libvirt.folder.join("device")).unwrap().contains(&pinned_export(&cluster, CD)));
     assert!(attachments(&cluster, CD).is_empty());
 }
+
+#[test]
+fn a_pinned_name_outlives_the_end_of_its_disks_vm_and_never_comes_back() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let mut earlier = Vec::new();
+    for reason in ["from-snapshot", "from-snapshot", "saved", "shutdown"] {
+        libvirt.start();
+        let pinned = pinned_export(&cluster, DISKS[0]);
+        libvirt.release(reason);
+        wait_until("the disk is detached", || is_detached(&cluster));
+        assert!(opens(&cluster, 1, &pinned), "{reason}");
+        assert!(earlier.iter().all(|old: &String| !opens(&cluster, 1, old)), "{reason}");
+        earlier.push(pinned);
+    }
+    libvirt.calls(&libvirt.xml(""), &["prepare"]).unwrap();
+    libvirt.release("failed");
+    wait_until("the disk is detached", || is_detached(&cluster));
+    assert!(opens(&cluster, 1, earlier.last().unwrap()), "a failed start has ended the name");
+}
+
+#[test]
+fn a_revert_notices_a_writer_of_an_attached_disk_that_its_snapshot_does_not_hold() {
+    let cluster = cluster();
+    for (host, is_overlaid) in [false, true].into_iter().enumerate() {
+        let mut libvirt = Libvirt::new(&cluster, host, &DISKS[host..=host]);
+        let (begin, end) = (libvirt.devices.find("<source").unwrap(), libvirt.devices.find("<target").unwrap());
+        libvirt.devices = match is_overlaid {
+            false => libvirt.devices.replace("</disk>", "<readonly/></disk>"),
+            true => format!(
+                "<disk type='file'><source file='/top'/><backingStore type='network'>{}</backingStore>\
+                 <target dev='vda'/></disk>",
+                &libvirt.devices[begin..end]
+            ),
+        };
+        let (snapshot, place) = (libvirt.start(), if is_overlaid { "external" } else { "internal" });
+        let path = format!("var/lib/libvirt/qemu/snapshot/{VM}/before.xml");
+        libvirt.put(&path, &format!("<memory snapshot='{place}'/>{snapshot}"));
+
+        // The VM's own attaches are no change.
+        libvirt.release("from-snapshot");
+        libvirt.launch(None, &snapshot).unwrap();
+        libvirt.release("destroyed");
+        libvirt.start();
+        libvirt.launch(Some("restore"), &libvirt.save()).unwrap();
+        libvirt.release("destroyed");
+        libvirt.launch(None, &snapshot).unwrap();
+
+        libvirt.release("destroyed");
+        wait_until("the disk is detached", || is_detached(&cluster));
+        cluster.write(2, DISKS[host], 0, &[1; 512]);
+        assert_refused(libvirt.launch(None, &snapshot), "has had a writer since this snapshot");
+        libvirt.start();
+        libvirt.release("destroyed");
+        assert_refused(libvirt.launch(None, &snapshot), "has had a writer since this snapshot");
+        libvirt.launch(None, &snapshot.replace("lineage=\"yes\"", "")).unwrap();
+        libvirt.release("destroyed");
+    }
+}

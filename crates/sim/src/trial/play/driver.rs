@@ -34,6 +34,7 @@ impl World {
             store: Settings { codec: if self.dice.percent(10) { Codec::Zstd } else { Codec::Raw }, ..Settings::tiny() },
         };
         let mut host = Host::new(config, node.clock(self.now));
+        host.handle(node.clock(self.now), Input::Floor(blockpool_host::Release::OWN.level));
         host.withhold_memory(if plan.has_cache { 0 } else { plan.memory_bytes });
         let (inbox, turn_at, is_leaving, renewed_at, members, logged) = Default::default();
         node.process = Some(Process { host, inbox, turn_at, is_leaving, renewed_at, members, logged });

@@ -58,7 +58,7 @@ impl World {
             guessed_size: None,
             is_outdated: false,
             guessed_content: None,
-            pinned_writer: None,
+            pinned_version: None,
         };
         self.process(host)?;
         let connection = ConnectionId(self.serial());
