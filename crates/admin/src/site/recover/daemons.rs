@@ -67,6 +67,10 @@ impl Roll {
         self.answered.iter().any(|daemon| daemon.run == host.run && id_of(daemon) == host)
     }
 
+    pub fn has_any_answer(&self) -> bool {
+        !self.answered.is_empty()
+    }
+
     pub fn is_leaving(&self, host: Incarnation) -> bool {
         self.has_answered(host) && self.signed_in.iter().any(|daemon| daemon.run == host.run && id_of(daemon) == host)
     }

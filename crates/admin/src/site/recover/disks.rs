@@ -13,7 +13,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 /// Few enough that an array of 200 ops a second answers about each in time.
-const DISKS_AT_ONCE: usize = 16;
+pub const DISKS_AT_ONCE: usize = 16;
 /// A folder that hangs must not keep all other disks down.
 const OPEN_WITHIN: Duration = Duration::from_secs(10);
 
@@ -67,6 +67,11 @@ impl Disks {
 
     pub fn heads(&self) -> Vec<(DiskId, Head)> {
         self.for_etcd().filter_map(|disk| Some((disk.record.id, disk.head.clone()?))).collect()
+    }
+
+    /// With each disk's name and identity.
+    pub fn heads_mut(&mut self) -> impl Iterator<Item = (&str, DiskId, &mut Head)> {
+        self.0.iter_mut().filter_map(|Disk { record, head, .. }| Some((&*record.name, record.id, head.as_mut()?)))
     }
 
     pub fn count(&self) -> usize {

@@ -7,6 +7,7 @@ mod daemons;
 mod disks;
 mod inventory;
 mod make_room;
+mod older;
 
 pub(crate) use inventory::disk_folders;
 pub use make_room::delete_to_make_room;
@@ -21,7 +22,8 @@ use blockpool_block::ClusterId;
 use blockpool_cluster::etcd::{Etcd, Succession, Vacancy};
 use blockpool_config::Config;
 use daemons::{POLL, Roll};
-use disks::{Disks, is_lun};
+use disks::{DISKS_AT_ONCE, Disks, is_lun};
+use futures::{StreamExt, TryStreamExt, stream};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -72,9 +74,7 @@ async fn rebuild(config: &Config, etcd: &Etcd, vacancy: Vacancy, consent: Consen
     let succession = unfinished.unwrap_or(Succession { old: marked, new: ClusterId(rand::random()) });
     let array = Array::new(&config.array, Some(marked));
     let floor = crate::upgrade::floor_on_array(&Notices::new(array.clone(), marked)).await?;
-    if let Some(managed) = config.etcd.managed.as_ref().filter(|_| !consent.allow_older) {
-        ensure_is_latest(&Notices::new(array.clone(), marked), managed.trace()?).await?;
-    }
+    let age = Age::of(&Notices::new(array.clone(), marked), config, consent).await?;
     array.free_room_to_recover().await;
     let old_notices = Notices::new(array, succession.old);
     let mut roll = Roll::call(&old_notices, marked == succession.old).await?;
@@ -91,7 +91,18 @@ async fn rebuild(config: &Config, etcd: &Etcd, vacancy: Vacancy, consent: Consen
     notices.finish_inheriting().await?;
     let inventory = inventory::take(&array).await?;
     roll.wait_for_leavers(&Notices::new(array.clone(), succession.old)).await?;
-    let disks = Disks::look(&array, inventory.disks, &roll, consent.folder_is_current).await;
+    let mut disks = Disks::look(&array, inventory.disks, &roll, consent.folder_is_current).await;
+    let is_older = age == Age::Older || age == Age::Unknown && !roll.has_any_answer();
+    if is_older {
+        let end = async |(name, disk, head)| {
+            let ended = older::end_past(&array, disk, head, floor).await;
+            ended.with_context(|| {
+                format!("can't end the attachments of disk {name}; check the array, and run this again")
+            })
+        };
+        let ends = Vec::from_iter(disks.heads_mut().map(end));
+        stream::iter(ends).buffer_unordered(DISKS_AT_ONCE).try_collect::<()>().await?;
+    }
     roll.sign_leavers_out(&notices).await;
     rebuild.add(&inventory.images, &disks.records(&inventory.images)).await?;
     rebuild.add_heads(&disks.heads()).await?;
@@ -113,8 +124,36 @@ async fn rebuild(config: &Config, etcd: &Etcd, vacancy: Vacancy, consent: Consen
     }
     notice(&roll.summary(consent.abandon_hosts));
     notice(&disks.summary());
-    notice("If the array is an old copy, its disks may have gone back unnoticed, since only etcd could always tell.");
+    notice(match is_older {
+        true => "The disks may have gone back, so their attachments, saved VMs and pinned names have ended.",
+        false => {
+            "If the array is an old copy, its disks may have gone back unnoticed, since only etcd could always tell."
+        }
+    });
     Ok(disks.has_orphans())
+}
+
+#[derive(PartialEq)]
+enum Age {
+    Latest,
+    Older,
+    /// This machine has never used the array. A daemon that still does shows that it is the latest.
+    Unknown,
+}
+
+impl Age {
+    /// Fails if the array may be older, and the operator has not allowed that.
+    async fn of(notices: &Notices, config: &Config, consent: Consent) -> Result<Age> {
+        let Some(managed) = &config.etcd.managed else {
+            return Ok(if consent.allow_older { Age::Older } else { Age::Latest });
+        };
+        Ok(match managed.trace() {
+            trace if !consent.allow_older => ensure_is_latest(notices, trace?).await.map(|()| Age::Latest)?,
+            // The flag may be for a copy that has this host's last trace, and lacks later writes.
+            Ok(Some(_)) => Age::Older,
+            Ok(None) | Err(_) => Age::Unknown,
+        })
+    }
 }
 
 /// `trace` is the last that this machine has left on the array. Without one, only the operator can tell an old copy.
