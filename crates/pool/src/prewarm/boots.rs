@@ -172,6 +172,7 @@ impl Boots {
         if now < self.quiet.from() || !has_landed && self.next_turn.is_none_or(|turn| now < turn) {
             return;
         }
+        self.quiet.note_turn(now);
         self.next_turn = match &self.state {
             State::Asking { awaited, until } if !awaited.is_empty() && now < *until => Some(*until),
             State::Asking { awaited, .. } => Some(self.begin_round(services, images, !awaited.is_empty())),

@@ -72,12 +72,18 @@ impl Prewarmer {
         if is_on_trace {
             self.boots.quiet.await_boot(now);
         }
-        self.boots.quiet.put_off(now, if is_miss { AFTER_MISS } else { AFTER_HIT });
+        match is_miss {
+            true => self.boots.quiet.put_off(now, AFTER_MISS),
+            false => self.boots.quiet.slow_down(now, AFTER_HIT),
+        }
     }
 
     /// A guest on another host needs this one to get an image's blocks.
-    pub fn note_miss_elsewhere(&mut self, now: Time) {
-        self.boots.quiet.put_off(now, AFTER_MISS);
+    pub fn note_miss_elsewhere(&mut self, now: Time, is_miss_here: bool) {
+        match is_miss_here {
+            true => self.boots.quiet.put_off(now, AFTER_MISS),
+            false => self.boots.quiet.slow_down(now, AFTER_MISS),
+        }
     }
 
     /// This host is loading its part of a boot for the operator, and that goes first.

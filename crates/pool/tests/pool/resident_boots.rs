@@ -237,6 +237,16 @@ fn working_desktops_writes_hold_no_pull_up_but_a_heavy_writers_do() {
 }
 
 #[test]
+fn thousands_of_cached_reads_a_second_only_slow_a_pull() {
+    let (mut cluster, boot) = with_two_boots(1 << 15);
+    cluster.booted = image(1);
+    cluster.boot(0, 1, &[0; 2000]);
+    cluster.list(&[2], &[], Duration::ZERO);
+    cluster.boot(0, 1, &[0; 10_000]);
+    cluster.assert_on_all_hosts(2, &boot);
+}
+
+#[test]
 fn a_guest_that_reads_the_end_of_its_boot_again_and_again_holds_no_pull_up() {
     let (mut cluster, boot) = with_two_boots(1 << 15);
     cluster.boot(0, 1, &boot);
