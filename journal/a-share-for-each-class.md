@@ -33,6 +33,18 @@ A trace showed that to be luck. The writer was let in at the pace of all the hos
 |---|---|
 | The pacer's classes | Was strict. Has shares |
 | Batches within the pacer | Oldest first, and each batch ages. Sound |
-| The pacer's idle class | Starves by design. Only fingerprinting uses it |
+| The pacer's idle class | Starves by design. Only fingerprinting uses it, which now [gives up the job's slot](bugs/fingerprinting-stops-write-back-of-busy-disk.md). A host that never stops logging still fingerprints next to nothing |
 | A helper's room | Was one for all. Has halves, and a part for each folder. Several askers that fill one helper take their chances with each repeat, and hedge after 2 s |
 | Hedges | Two a second, by chance. Requests that a helper has dropped or refused no longer need one |
+| A disk's one job | Chores take turns, but cleaning [waited for a write-back to succeed](bugs/failing-write-back-fills-array-with-garbage.md). It no longer does. A write-back that hangs on a sound path still holds the slot |
+| A logger's steps | A job's result and its start go before batches, and each is short. Sound |
+| Cleaners on a full array | In order, for at most 5 s each. Sound |
+| Room for writes | The oldest write first, with a part kept for light writers. A heavy writer's pace counted inherited logs, and no longer does |
+| Loading boots | [Cache hits stopped it](bugs/cached-reads-keep-boots-unloaded.md), and now slow it. Over 33 misses or 500 requests to the array a second still stop it for as long as they last, as the manual says |
+| Loading the rest of the images | Only in idle time, by design. It holds nothing that other work needs |
+| Prefetches and misses | A prefetch needs room in a window of one op or more. It may starve, and the guest then misses. Sound |
+| The array's threads | In order, with a part for each volume and direction. Sound |
+| Links | Each lane has its own connection. Errands share theirs with prefetches, in order. Sound |
+| Hits that the host has yet to hear of | A few between its turns, each connection in turn. Sound |
+
+The verdicts without a bug come from reading the code.

@@ -47,6 +47,7 @@ pub struct Writer {
     log: Log,
     job: Weak<Ticket>,
     last_chore: Chore,
+    is_last_job_committed: bool,
     fingerprinting: Progress,
     /// Only the next round of [`Writer::make_room`] can drop that segment.
     last_round_left_segment: bool,
@@ -64,6 +65,7 @@ impl Writer {
             log: Log::new(epoch, settings),
             job: Weak::new(),
             last_chore: Chore::BEFORE_WRITE_BACK,
+            is_last_job_committed: false,
             fingerprinting: Progress::default(),
             last_round_left_segment: false,
             reverting_to: None,
@@ -259,9 +261,15 @@ impl Writer {
             &self.log.settings,
             may_write_home,
             self.last_chore,
+            self.has_write_back_failed(),
             &self.fingerprinting,
         )?;
         self.start(chore, counted, self.log.settings)
+    }
+
+    /// Whether the last job was a write-back whose work has not been committed.
+    pub fn has_write_back_failed(&self) -> bool {
+        self.last_chore == Chore::WriteBack && !self.is_last_job_committed
     }
 
     /// Like `upkeep`, for an array that is nearly full: a round of cleaning that leaves the disk no slack. With room
@@ -287,6 +295,7 @@ impl Writer {
         }
         let job = Job::new(chore, &self.view, &self.log.numbers, settings, self.fingerprinting.clone());
         (self.job, self.last_chore, self.unfinished_commit) = (Arc::downgrade(job.ticket()), chore, None);
+        self.is_last_job_committed = false;
         Some(job)
     }
 
@@ -312,6 +321,7 @@ impl Writer {
         }
         written?;
         self.end_job();
+        self.is_last_job_committed = true;
         if let Some(progress) = prepared.progress() {
             self.fingerprinting = progress.clone();
         }

@@ -12,7 +12,7 @@ use crate::interface::head::{Head, Tenure};
 use crate::runtime::signal::race;
 use crate::state::disk::{Aim, Disk, State};
 use crate::state::marks::needs_write_back;
-use blockpool_store::{View, Writer, delete_unneeded, has_its_files};
+use blockpool_store::{Chore, View, Writer, delete_unneeded, has_its_files};
 use std::time::Duration;
 
 /// A step of write-back ends after this long, so that a VM's start undoes little. Each costs a rename and a write to etcd.
@@ -84,6 +84,14 @@ async fn step(disk: &Disk, head: &Head, base: &View, is_full: bool) -> Result<Op
         return Ok(None);
     };
     let ends_at = disk.io.now() + STEP_TIME;
-    let prepared = job.run_round(&array, |may_end| (!may_end || disk.io.now() < ends_at).then_some(GROUP_RUNS)).await?;
+    let prepared =
+        match job.run_round(&array, |may_end| (!may_end || disk.io.now() < ends_at).then_some(GROUP_RUNS)).await {
+            Err(error) if writer.has_write_back_failed() => {
+                let cleaning =
+                    room::next_job(&mut writer, head.base, false, is_full).filter(|it| it.chore() == Chore::Clean);
+                Box::pin(cleaning.ok_or(error)?.run(&array)).await?
+            }
+            result => result?,
+        };
     Ok(Some(writer.commit(&array, &prepared).await?))
 }

@@ -3,7 +3,7 @@
 use crate::faults::io_error;
 use crate::guests::{Client, read_of, write_of};
 use crate::rig::{Rig, volume_of};
-use blockpool_block::DiskId;
+use blockpool_block::{ArrayError, DiskId};
 use blockpool_disk::{Command, Reply, Request, Switches};
 use std::time::Duration;
 
@@ -115,4 +115,57 @@ fn reads_get_no_error_while_one_of_six_helpers_has_the_array() {
         rig.run(1);
         assert_eq!(rig.pool_reads.iter().filter(|read| read.is_ok()).count(), 10, "helper: {helper}");
     }
+}
+
+#[test]
+fn a_disk_whose_write_back_keeps_failing_is_cleaned() {
+    for capacity in [None, Some(200 << 20)] {
+        let mut rig = Rig::new(3, 1 << 30, 20_000);
+        let disk = rig.create_plain();
+        let guest = rig.attach(0, disk);
+        rig.array.set_capacity(capacity);
+        rig.fail(ArrayError::Refused("Read-only file system".into()), |it| it.is_home && it.is_write);
+        for _ in 0..if capacity.is_some() { 10 } else { 56 } {
+            rig.write(guest, 0, 8192);
+            rig.run(6);
+            // D6 allows 1 GiB of slack.
+            assert!(rig.array.used_bytes() < 3 << 29);
+        }
+        rig.run(30);
+        assert!(rig.unlogged_blocks(0, disk) == 0 && rig.at_home(disk, 0..1) == 0, "capacity: {capacity:?}");
+    }
+}
+
+#[test]
+fn a_closed_disk_whose_write_back_fails_gives_up_its_garbage_on_a_full_array() {
+    let mut rig = Rig::of(3);
+    let disk = rig.create_plain();
+    let guest = rig.attach(0, disk);
+    rig.fail(ArrayError::Refused("Read-only file system".into()), |it| it.is_home && it.is_write);
+    for _ in 0..25 {
+        rig.write(guest, 0, 2048);
+        rig.run(6);
+    }
+    rig.leave(0);
+    rig.run(5);
+    rig.list_living_hosts();
+    assert!(rig.is_closed(disk) && rig.array.used_bytes() > 200 << 20);
+    rig.command(1, disk, Command::MakeRoom).ok();
+    assert!(rig.array.used_bytes() < 100 << 20, "{}", rig.array.used_bytes());
+}
+
+#[test]
+fn fingerprinting_makes_way_for_the_write_back_of_a_disk_that_is_never_idle() {
+    let mut rig = Rig::new(3, 256 << 20, 400);
+    let (disk, busy) = (rig.adopt(1 << 20), rig.create());
+    let [guest, neighbour] = [disk, busy].map(|disk| rig.attach(0, disk));
+    rig.write(neighbour, 0, 64 * 256);
+    rig.write(guest, 0, 1);
+    for step in 0..2400 {
+        rig.write(neighbour, step % 256 * 256, 256);
+        if rig.at_home(disk, 0..1) == 1 {
+            return;
+        }
+    }
+    panic!("nothing is written back");
 }

@@ -65,7 +65,14 @@ impl Chore {
 
     /// For finding the closed disks that are worth opening (D6).
     pub fn due_at(view: &View, settings: Settings, may_write_home: bool) -> Option<Chore> {
-        Chore::next_due(&view.0.checkpoint, &settings, may_write_home, Chore::BEFORE_WRITE_BACK, &Progress::default())
+        Chore::next_due(
+            &view.0.checkpoint,
+            &settings,
+            may_write_home,
+            Chore::BEFORE_WRITE_BACK,
+            false,
+            &Progress::default(),
+        )
     }
 
     /// Whether cleaning is due, or would be after a checkpoint (D6).
@@ -79,6 +86,7 @@ impl Chore {
         settings: &Settings,
         may_write_home: bool,
         last: Chore,
+        has_write_back_failed: bool,
         progress: &Progress,
     ) -> Option<Chore> {
         let home = checkpoint.description.home.as_ref();
@@ -88,8 +96,8 @@ impl Chore {
         chores.rotate_left(turn);
         chores.into_iter().find(|chore| match chore {
             Chore::WriteBack => writes_back,
-            // Write-back empties all segments anyway.
-            Chore::Clean => !writes_back && clean::is_due(checkpoint, settings),
+            // A write-back that succeeds empties all segments anyway.
+            Chore::Clean => (!writes_back || has_write_back_failed) && clean::is_due(checkpoint, settings),
             Chore::Merge => oldest_to_merge(checkpoint).is_some(),
             Chore::Fingerprint => home.is_some_and(|home| !progress.untried(home).is_empty()),
         })
