@@ -79,7 +79,7 @@ On real processes, on a busy machine, `jitter-starves-logging` had an oldest wri
 
 ## What is left
 
-- **A path that suddenly becomes much longer passes for a queue until the next rest,** and the floor then has far to grow. From 5 to 250 ms that takes 4 to 9 s, where it took 3.
+- **A path that suddenly becomes much longer passes for a queue until the next rest,** and the floor then has far to grow. From 5 to 250 ms that takes 4 to 9 s, where it took 3. [That has since been fixed.](bugs/longer-path-logs-late.md)
   In the small program, writes grew 10.7 s old behind 200 ms. With a path of 25 to 95 ms and the array 70% busy they grew 11 to 13 s old, against 38 to 53 s before.
 - **On a full array the floor now keeps a short queue all the time,** where it made one now and then. That is what the reads of `burst-wide` pay.
   At 422350e9 their p99 was 541 ms with the scoreboard's seed, and 86, 43 and 112 ms with seeds 2 to 4, against 24 ms for 0.3.0. The oldest write was 12 to 14 s old, against 21. The worst seed is not traced.
