@@ -10,6 +10,7 @@ Several queues served one class until it was empty. Under load it never was. So 
 Whatever is shared gives each class a share, and a class without work leaves its share to the others.
 
 The pacer (`policy/turns.rs`) gives 16 parts to what is awaited, 16 to batches, 8 to an awaited write-back, 4 to commands and sweeps, and 1 to jobs.
+The job of a folder that is beyond its bound gets 4. With 1, a plain disk of 128 MiB whose guest outran the array reached 2.9 GiB, and with 4 it stops at 1.7. That is still above D6's 1.2.
 Batches go oldest first. In the other classes the disks take turns, so a light guest's flush doesn't wait behind all of a heavy one's. The parts are reasoned, and were not searched for.
 
 ## Options

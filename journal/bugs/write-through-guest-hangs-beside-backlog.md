@@ -8,6 +8,6 @@
 
 **Fix.** Awaited write-backs, commands and upkeep have [shares](../a-share-for-each-class.md) of their own. The write now takes 2 s on an array of 150 ops a second.
 
-**Cost.** Upkeep takes up to a seventeenth from a backlog, and an awaited write-back a third.
+**Cost.** Upkeep takes up to a seventeenth from a backlog, or a fifth for a folder beyond its bound, and an awaited write-back a third.
 
 **Test.** `a_light_guest_is_answered_…` in `crates/disk/tests/hosts/shares.rs`, and the script of this name.

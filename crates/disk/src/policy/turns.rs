@@ -16,6 +16,8 @@ pub(crate) enum Work {
     Other,
     /// A write-back, a cleaning or a merge, which may take minutes.
     Job,
+    /// A job of a disk whose folder is beyond its bound (D6).
+    LateJob,
     /// It goes only while the host has no batch under way, and nobody waits.
     Idle,
 }
@@ -33,21 +35,23 @@ enum Class {
     Batch,
     AwaitedJob,
     Other,
+    LateJob,
     Job,
     Idle,
 }
 
 const CLASSES: usize = Class::Idle as usize + 1;
 /// What an op is charged in each class, which is the inverse of its share. So jobs take a seventeenth from a backlog.
-const CHARGES: [u64; CLASSES] = [1, 1, 2, 4, 16, 16];
+const CHARGES: [u64; CLASSES] = [1, 1, 2, 4, 4, 16, 16];
 
 impl Class {
     fn of(work: Work, awaited: Awaited) -> Class {
         match work {
             Work::Batch(_) | Work::Other if awaited.log => Class::Awaited,
-            Work::Job if awaited.write_back => Class::AwaitedJob,
+            Work::Job | Work::LateJob if awaited.write_back => Class::AwaitedJob,
             Work::Batch(_) => Class::Batch,
             Work::Other => Class::Other,
+            Work::LateJob => Class::LateJob,
             Work::Job => Class::Job,
             Work::Idle => Class::Idle,
         }

@@ -169,3 +169,14 @@ fn fingerprinting_makes_way_for_the_write_back_of_a_disk_that_is_never_idle() {
     }
     panic!("nothing is written back");
 }
+
+#[test]
+fn a_folder_stays_near_its_bound_while_its_guest_outruns_the_array() {
+    let mut rig = Rig::new(3, 256 << 20, 400);
+    let disk = rig.create_plain();
+    let guest = rig.attach(0, disk);
+    let most = (0..3000).map(|mib| (rig.write(guest, mib % 128 * 256, 256), rig.array.used_bytes()).1).max().unwrap();
+    println!("{} MiB", most >> 20);
+    // D6 allows 1.2 GiB, and the pass that then speeds up takes a while.
+    assert!(most < 1800 << 20);
+}
