@@ -424,6 +424,7 @@ impl Driver {
                 .health(clock::now())
                 .with_lost_writes(&self.background.array.volumes_awaiting_reboot()),
             sessions: self.background.array.own_sessions(),
+            idle_tokens: Vec::new(),
             traffic: self.activity.traffic(),
             recent_reads: self.activity.recent_reads(Reads::of(&host)),
             host,

@@ -155,6 +155,7 @@ impl Handshakes {
                 // Reading a command line may wait for its process.
                 tokio::task::spawn_blocking(move || self.users.readers()).await.ok().map(Answer::Readers)
             }
+            Question::CutOffReaders => Some(Answer::Readings(self.users.cut_off_readings())),
             Question::LastReadBy(vm) => Some(Answer::Readers(self.users.vm_readings.of(&vm))),
             Question::ForgetReaders(name) => {
                 self.users.forget_unseen_readers(&name);
@@ -237,6 +238,7 @@ impl Handshakes {
         let mut status = self.mailbox.ask(Event::Snapshot).await?.status;
         opening.into_iter().for_each(|(name, count)| *status.clients.entry(name).or_default() += count);
         idle.into_iter().for_each(|name| *status.clients.entry(name).or_default() += 1);
+        status.idle_tokens = self.users.idle_tokens();
         Some(Answer::Status(Box::new(status)))
     }
 
@@ -311,11 +313,8 @@ impl Handshakes {
         let (LocalClient { process, hidden }, token) = (self.process.unwrap_or_default(), opened.access.token());
         // The end of a relay doesn't show that the reader behind it has ended.
         let process = process.filter(|it| !is_plain(name) || self.is_simple_client || it.is_known_client());
-        let hidden = hidden.filter(|_| name.split_once('@').is_some_and(|it| it.1.parse::<AttachmentName>().is_ok()));
-        // Nothing would ever show that such a reader of an image has ended, and its name can't mean another.
-        if process.is_none() && opened.disk().is_none() && !is_plain(name) {
-            return Ok((info, opened));
-        }
+        let is_named = name.split_once('@').is_some_and(|it| it.1.parse::<AttachmentName>().is_ok());
+        let hidden = hidden.filter(|_| is_named || token.is_none() && !is_plain(name));
         // A reader doesn't keep a disk from being released, so it must not keep the volume locked either.
         if let (None, Some(disk)) = (token, opened.disk()) {
             opened.home_lock = opened.home_lock.map(|lock| lock.until(self.catalog.clone().until_ended(disk)));

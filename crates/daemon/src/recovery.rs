@@ -100,7 +100,9 @@ impl Signer {
         let Signer { notices, me, certificate } = self;
         tokio::try_join!(notices.sign_in(me), notices.keep_host_number(host_id(&me.name), &me.name))?;
         notices.sign_out_if(|daemon| self.supersedes(daemon)).await?;
-        notices.keep_certificate(certificate, &me.name).await
+        notices.keep_certificate(certificate, &me.name).await?;
+        // One that was known to be off, or had no entry, has no run.
+        notices.drop_retired_if(|it| it.name == me.name && (it.address == me.address || it.run == 0)).await
     }
 
     /// Any other daemon with this one's name and address has ended (see `name`).

@@ -3,6 +3,7 @@
 pub(crate) mod attach;
 pub(crate) mod in_use;
 pub(crate) mod readers;
+pub(crate) mod saves;
 pub(crate) mod starts;
 pub(crate) mod token_as_text;
 pub(crate) mod vms;

@@ -3,7 +3,7 @@
 use crate::attachments::in_use::ANSWER_TO_DISCARD_WITHIN;
 use crate::{Operator, first_failure};
 use anyhow::{Context, Result, bail};
-use blockpool_block::{DiskId, HostId};
+use blockpool_block::{DiskId, HostId, Image};
 use blockpool_cluster::etcd::{HostEntry, LiveHost, Named};
 use blockpool_cluster::links::{Content, Reader};
 use blockpool_cluster::pins::{Pin, pinned_disk};
@@ -32,8 +32,17 @@ impl fmt::Display for HostsReader {
             (Some(pid), _) => write!(formatter, "process {pid} on {}", self.host),
             (_, Some(machine)) => write!(formatter, "a client of {} at {machine}", self.host),
             _ => write!(formatter, "a client of {}", self.host),
+        }?;
+        if self.reader.is_cut_off {
+            let name = self.reader.export.split('/').next().unwrap_or_default();
+            write!(formatter, ", {}", may_come_back(name))?;
         }
+        Ok(())
     }
+}
+
+fn may_come_back(name: &str) -> String {
+    format!("which was cut off and may come back (if it has ended, run `blockpool disk detach {name} --readers`)")
 }
 
 impl Operator {
@@ -96,6 +105,25 @@ impl Operator {
         let members = self.contacts.members().await?;
         let answers = join_all(Vec::from_iter(members.values().map(ask))).await;
         Ok(answers.into_iter().flatten().filter(|it| is_meant(&it.reader)).collect())
+    }
+
+    /// A silent host stops an image's removal anyway, and one of the previous release has no such notes.
+    pub(crate) async fn ensure_no_cut_off_reader(&self, image: &Image) -> Result<()> {
+        let ask = async |host: &HostEntry| {
+            let question = async { self.contacts.client(host.address).await.ok()?.cut_off_readers().await.ok() };
+            let readings = timeout(ANSWER_TO_DISCARD_WITHIN, question).await.ok().flatten().unwrap_or_default();
+            let Some(reading) = readings.iter().find(|it| it.content == Content::Image(image.id)) else {
+                return Ok(());
+            };
+            let (name, place) = (&image.volume.name, reading.machine.map(|it| format!(" at {it}")).unwrap_or_default());
+            bail!(
+                "image {name} is being read by a client of {}{place}, {}; end that reader, or add --force",
+                host.name,
+                may_come_back(name)
+            )
+        };
+        let hosts = self.etcd.hosts().await?;
+        first_failure(join_all(Vec::from_iter(hosts.iter().filter(|host| !host.retired).map(ask))).await)
     }
 
     /// Leaves out those that have just hung up.

@@ -1,12 +1,11 @@
 //! Tells a disk's head what its VM's manager knows: that the guest runs, is saved, or has never run.
 
-use crate::attachments::in_use::{ANSWER_TO_DISCARD_WITHIN, InUse};
 use crate::{Event, Operator};
 use anyhow::{Result, bail, ensure};
-use blockpool_block::{AttachmentChange, DiskId, Standing, Token};
-use blockpool_cluster::etcd::{Named, Versions};
+use blockpool_block::{AttachmentChange, Standing, Token};
+use blockpool_cluster::etcd::{Named, Saver, Versions};
 use blockpool_cluster::pins::{Pin, is_plain, pinned_disk, version_of};
-use blockpool_disk::{Command, CommandError, Head, MarkChange, Tenure, VmMarks};
+use blockpool_disk::{Command, CommandError, Head, MarkChange, VmMarks};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -69,7 +68,7 @@ impl Operator {
             sleep(POLL).await;
         }
         if parting.drops_versions && self.attachments_of(disk).await?.last_writer == Some(token) {
-            self.etcd.forget_versions_at_save(self.disk(disk).await?.id).await?;
+            self.forget_save(&Saver::Disk(self.disk(disk).await?.id)).await?;
         }
         self.change_by_head(disk, |head| {
             let saved = parting.marks.saved.or((parting.may_be_saved && head.switches.auto_reset).then_some(true));
@@ -84,7 +83,12 @@ impl Operator {
             };
             Ok((change, if is_last { MarkChange { saved, ..parting.marks } } else { MarkChange::NONE }))
         })
-        .await
+        .await?;
+        // Last, so that a host whose mount fails holds up no restore.
+        if parting.marks.saved == Some(true) || parting.may_be_saved {
+            self.copy_save_to_array(&Saver::Disk(self.disk(disk).await?.id)).await?;
+        }
+        Ok(())
     }
 
     /// Gives a head that shows the writes of an earlier restore whose host has fallen silent, with its token left as it is.
@@ -143,69 +147,6 @@ impl Operator {
         .await
     }
 
-    /// One version of all that a VM reads by these plain names. Its parts are noted with each of the VM's own disks.
-    /// A name whose content the VM has an `outdated` view of gets a version that it will never have.
-    pub async fn version_for_save(&self, own: &[&str], names: &BTreeSet<&str>, outdated: Vec<String>) -> Result<u64> {
-        let mut versions = self.versions_of(names).await?;
-        versions.extend(outdated.into_iter().map(|name| (name, rand::random())));
-        for disk in own {
-            if let Ok(record) = self.disk(disk).await {
-                // A full etcd must not keep the restore from noticing a change.
-                _ = self.etcd.note_versions_at_save(record.id, &versions).await;
-            }
-        }
-        Ok(sum(versions))
-    }
-
-    /// For a save that couldn't reach etcd. It does nothing if another has had the disk since.
-    pub async fn note_late_versions(&self, disk: &str, token: Token, versions: &Versions) -> Result<()> {
-        let head = self.head_of(disk).await?;
-        if head.reserved().or(head.attachments.last_writer) == Some(token) {
-            // A full etcd must not hold up the detach.
-            _ = self.etcd.note_versions_at_save(self.disk(disk).await?.id, versions).await;
-        }
-        Ok(())
-    }
-
-    /// What that was at the save of this disk, if none of these names has changed since: either they are all that the VM
-    /// had, or it is restored without the others.
-    pub async fn versions_for_restore(&self, disk: &str, names: &BTreeSet<&str>) -> Result<[u64; 4]> {
-        let mut versions = self.versions_of(names).await?;
-        let kept = sum(versions.clone());
-        // Saves from before snapshots had versions count each as a name that means nothing.
-        versions
-            .iter_mut()
-            .filter(|(name, _)| name.contains('/') && is_plain(name))
-            .for_each(|(_, it)| *it = version_of([0; 3]));
-        let mut dropped = self.etcd.versions_at_save(self.disk(disk).await?.id).await?;
-        dropped.retain(|name, _| !names.contains(&**name));
-        let (older, dropped) = (sum(versions), sum(dropped));
-        Ok([kept, kept ^ dropped, older, older ^ dropped])
-    }
-
-    /// Fails if one of these saves can still be restored, and its VM reads this disk by its plain or its pinned name.
-    pub(crate) async fn ensure_no_saved_reader(&self, name: &str, saves: &[(DiskId, Versions)]) -> Result<()> {
-        let reads = saves.iter().flat_map(|(own, versions)| versions.iter().map(move |read| (*own, read)));
-        let reads = reads.filter(|(_, (export, _))| *export == name || pinned_disk(export) == Some(name));
-        let readers = Vec::from_iter(reads.map(|(own, (_, version))| (own, version)));
-        if readers.is_empty() {
-            return Ok(());
-        }
-        let present = self.versions_of(&[name].into()).await?;
-        for (own, _) in readers.into_iter().filter(|(_, version)| present.get(name) == Some(version)) {
-            let head = self.contacts.witnessed_head(own).await?;
-            let Some(head) = head.filter(|head| head.marks.saved && head.tenure != Tenure::Deleted) else { continue };
-            // A VM that has been restored, and runs, is a reader like any other.
-            ensure!(
-                head.reserved().is_some()
-                    && matches!(self.in_use(name, &head, ANSWER_TO_DISCARD_WITHIN).await?, InUse::Yes(_)),
-                "a saved VM reads {name}, and may need it as it is; shut that VM down, or if its save is gone, add \
-                 --force"
-            );
-        }
-        Ok(())
-    }
-
     /// Whether the site's floor lets a disk keep its [`Head::version`] when its VM ends.
     pub async fn keeps_versions(&self) -> Result<bool> {
         Ok(self.etcd.floor().await?.is_some_and(|(_, floor)| floor >= Head::VERSION_FLOOR))
@@ -256,8 +197,4 @@ impl Operator {
             }
         }
     }
-}
-
-fn sum(versions: Versions) -> u64 {
-    versions.into_values().fold(0, |sum, version| sum ^ version)
 }

@@ -13,7 +13,7 @@ use crate::{Operator, Overlays, some_of};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::Array;
 use blockpool_block::{DiskId, DiskRecord, Image, Token, Volume, VolumeId};
-use blockpool_cluster::etcd::Versions;
+use blockpool_cluster::etcd::{Saver, Versions};
 use blockpool_disk::{Head, Tenure};
 use blockpool_store::{Content, Description, Purpose, Snapshot};
 use std::collections::{BTreeMap, BTreeSet};
@@ -141,7 +141,7 @@ pub(crate) async fn may_discard(loss: Loss<'_>) -> Result<MayDiscard> {
             (disk.identity(), None)
         }
         Loss::Image { guard, image, overlays } => {
-            guard.operator.ensure_unneeded(image, overlays).await?;
+            guard.operator.ensure_unneeded(image, overlays, guard.force).await?;
             guard.ensure_no_save_reads_any_of(&image.volume.name).await?;
             (image.volume.id, None)
         }
@@ -158,7 +158,7 @@ pub(crate) struct Guard<'a> {
     force: Force,
     /// The disks that the command ends. Only their readers are asked for.
     doomed: BTreeSet<DiskId>,
-    saves: Recent<Arc<Vec<(DiskId, Versions)>>>,
+    saves: Recent<Arc<Vec<(Saver, Versions)>>>,
     readers: Recent<Arc<Readers>>,
     /// The command names a set of desktops, and none of its disks.
     names_only_set: bool,
@@ -185,7 +185,7 @@ impl<'a> Guard<'a> {
     }
 
     /// Empty if the command is forced.
-    async fn saves(&self) -> Result<Arc<Vec<(DiskId, Versions)>>> {
+    async fn saves(&self) -> Result<Arc<Vec<(Saver, Versions)>>> {
         if self.force == Force::Yes {
             return Ok(Arc::default());
         }

@@ -37,7 +37,15 @@ impl<'a> Glance<'a> {
 
     /// Whether the array is known to stand in for the head's holders: by a whole rescue file (S9), or a lone owner's base (S15).
     pub async fn is_rescued(&self, disk: DiskId, head: &Head) -> bool {
-        head.is_alone || self.has_rescue(disk, head).await == Some(true)
+        self.finds_rescued(disk, head).await == Some(true)
+    }
+
+    /// The same, but None if the array is silent.
+    pub async fn finds_rescued(&self, disk: DiskId, head: &Head) -> Option<bool> {
+        if head.is_alone {
+            return Some(true);
+        }
+        Some(self.ask(blockpool_store::has_rescue(&Storage::of(self.array), disk, head.epoch)).await? == Ok(true))
     }
 
     /// None if the array can't tell in time.

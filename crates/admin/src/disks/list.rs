@@ -6,7 +6,7 @@ use crate::disks::waits::{Wait, patience, stops_disk};
 use crate::hosts::contacts::{SURVEY_TIMEOUT, Survey};
 use crate::hosts::copies::Reports;
 use anyhow::Result;
-use blockpool_block::{Attachment, DiskRecord, Image, Incarnation, SessionId, Token};
+use blockpool_block::{Attachment, DiskRecord, Image, Incarnation, SessionId, Set, Token};
 use blockpool_cluster::etcd::Named;
 use blockpool_disk::{Head, Role, Throttled, Trouble};
 use futures::future::{join_all, try_join_all};
@@ -24,9 +24,9 @@ const READ_ONE_BY_ONE: usize = 1000;
 pub enum DiskState {
     /// It is closed: the array has the whole disk, which outlives every host.
     Clean,
-    /// It is open, as is every disk with a writer. Its log may be empty, or in a rescue file.
+    /// It is open, or has a VM that will open it with its next request. Its log may be empty, or in a rescue file.
     Dirty,
-    /// A host is taking it over, or is about to.
+    /// A host is taking it over, or is about to. Or its holders are gone, and the array is slow to tell of their rescue.
     Recovering,
     /// It takes no writes until the cause of its trouble has ended.
     Waiting,
@@ -103,6 +103,9 @@ pub struct DiskRow {
     /// Its holders, if none of them has confirmed its log, and no rescue file stands in for them.
     #[serde(skip)]
     pub(crate) only_on: Vec<Incarnation>,
+    /// It has such holders, and none of them is a member.
+    #[serde(skip)]
+    pub(crate) lacks_holders: bool,
     #[serde(skip)]
     pub(crate) wait: Option<Wait>,
 }
@@ -176,7 +179,9 @@ impl Operator {
             let mut sessions = unfenced_sessions(&survey);
             sessions.extend(ownerless.filter_map(|witness| witness.head.home_writer));
             let writers = join_all(sessions.into_iter().map(async |it| (it, self.holder_of(it).await)));
-            let sources = Sources { survey: &survey, glance: &glance, writers: writers.await.into_iter().collect() };
+            let idle_tokens = survey.answers().flat_map(|status| &status.idle_tokens).copied().collect();
+            let sources =
+                Sources { survey: &survey, glance: &glance, writers: writers.await.into_iter().collect(), idle_tokens };
             let mut reports = Reports::by_disk(&survey);
             let rows = Vec::from_iter(disks.iter().map(|disk| {
                 let witnessed = witnesses.get(&disk.id).map(|witness| &witness.head);
@@ -233,6 +238,7 @@ struct Sources<'a> {
     glance: &'a Glance<'a>,
     /// The name of each unfenced session's host.
     writers: HashMap<SessionId, Option<String>>,
+    idle_tokens: Set<Token>,
 }
 
 impl<'a> Sources<'a> {
@@ -240,6 +246,10 @@ impl<'a> Sources<'a> {
     fn dead_writer(&self, head: &Head) -> Option<SessionId> {
         let host = self.writers.get(&head.home_writer?)?.as_ref()?;
         head.home_writer.filter(|_| !self.survey.members.values().any(|live| live.name == *host))
+    }
+
+    fn has_idle_vm(&self, head: &Head) -> bool {
+        head.attachments.iter().any(|attachment| self.idle_tokens.contains(&attachment.token))
     }
 
     async fn row(&self, record: &DiskRecord, witnessed: Option<&'a Head>, reports: Reports<'a>) -> DiskRow {
@@ -253,14 +263,16 @@ impl<'a> Sources<'a> {
         let (confirmed, mut unconfirmed): (Vec<_>, Vec<_>) =
             holders.iter().partition(|holder| log_of(holder).is_some());
         let (served, log) = (head.and_then(|head| reports.served(head)), holders.iter().find_map(log_of));
-        let is_rescued = match head {
-            Some(head) if log.is_none() && !holders.is_empty() => self.glance.is_rescued(record.id, head).await,
-            _ => holders.iter().filter_map(log_of).any(|log| log.role == Role::Rescued),
+        let rescued = match head {
+            Some(head) if log.is_none() && !holders.is_empty() => self.glance.finds_rescued(record.id, head).await,
+            _ => Some(holders.iter().filter_map(log_of).any(|log| log.role == Role::Rescued)),
         };
+        let is_rescued = rescued == Some(true);
         let is_on_array = is_rescued || head.is_some() && holders.is_empty();
         unconfirmed.retain(|_| !is_rescued);
         let only_on = if log.is_none() { unconfirmed.clone() } else { Vec::new() };
-        let is_lost = !only_on.is_empty() && !only_on.iter().any(|holder| survey.is_member(*holder));
+        let lacks_holders = !only_on.is_empty() && !only_on.iter().any(|holder| survey.is_member(*holder));
+        let is_lost = lacks_holders && rescued.is_some();
         let reported = reports.trouble(head).filter(|it| !(is_rescued && matches!(it, Trouble::NoHolder(_))));
         // A member that has just missed etcd must not hide from a reopen that the holders are gone.
         let outranks_loss = |trouble: &Trouble| patience(trouble).is_some() && *trouble != Trouble::NoEtcd;
@@ -268,9 +280,10 @@ impl<'a> Sources<'a> {
             .or(is_lost.then(|| Trouble::NoHolder(holders.clone())))
             .or(found.clone().and_then(Result::err))
             .or(head.filter(|_| is_on_array).and_then(|head| self.dead_writer(head)).map(Trouble::Unfenced));
+        let has_idle_vm = holders.is_empty() && head.is_some_and(|head| self.has_idle_vm(head));
         let state = match &trouble {
             Some(trouble) if is_lost || stops_disk(trouble) => DiskState::Waiting,
-            _ if served.is_some() || is_rescued && log.is_none() => DiskState::Dirty,
+            _ if served.is_some() || is_rescued && log.is_none() || has_idle_vm => DiskState::Dirty,
             _ if head.is_some() && holders.is_empty() => DiskState::Clean,
             _ => DiskState::Recovering,
         };
@@ -321,7 +334,7 @@ impl<'a> Sources<'a> {
             write_through: switches.write_through,
             durable_flush: switches.durable_flush,
             auto_reset: switches.auto_reset,
-            clients: reports.all().map(|disk| disk.connections.len()).sum(),
+            clients: reports.all().map(|disk| disk.connections.len()).sum::<usize>() + usize::from(has_idle_vm),
             short_of_copies: !unconfirmed.is_empty() || served.is_some_and(|disk| disk.short_of_copies),
             throttled: served.and_then(|disk| disk.throttled),
             trouble: trouble.as_ref().map(Trouble::to_string),
@@ -331,6 +344,7 @@ impl<'a> Sources<'a> {
             record: record.clone(),
             head: head.cloned(),
             only_on,
+            lacks_holders,
         }
     }
 }

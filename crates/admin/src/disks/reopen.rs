@@ -48,9 +48,11 @@ impl Operator {
     pub async fn reopen(&self, names: &[impl AsRef<str>], accepted: Acceptance, say: impl Fn(&str)) -> Result<()> {
         let (mut rows, _) = self.look_at(self.disks_named(names).await?).await?;
         let glance = Glance::at(&self.array);
-        let mut are_waiting =
-            try_join_all(rows.iter_mut().map(|row| self.waits_for_reopen(&glance, row))).await?.into_iter();
-        rows.retain(|_| are_waiting.next() == Some(true) || !names.is_empty());
+        let are_waiting = try_join_all(rows.iter_mut().map(|row| self.waits_for_reopen(&glance, row))).await?;
+        let unseen = rows.iter().zip(&are_waiting).filter(|(_, waits)| waits.is_none() && names.is_empty());
+        let unseen = Vec::from_iter(unseen.map(|(row, _)| row.name.clone()));
+        let mut are_waiting = are_waiting.into_iter();
+        rows.retain(|_| are_waiting.next() == Some(Some(true)) || !names.is_empty());
         let holders = Vec::from_iter(rows.iter().flat_map(|row| &row.head).flat_map(Head::holders));
         let (roll_call, bar) = (self.call_roll(&holders).await?, self.disk_bar("reopening", rows.len()));
         let say = |line: &str| bar.suspend(|| say(line));
@@ -84,6 +86,12 @@ impl Operator {
             );
             results.insert(0, Err(refusal));
         }
+        if !unseen.is_empty() {
+            results.push(Err(anyhow!(
+                "the array was too slow to tell whether these disks need a reopen: {}; run this again",
+                some_of(&unseen)
+            )));
+        }
         first_failure(results)
     }
 
@@ -98,16 +106,23 @@ impl Operator {
         let host = self.host_to_reopen(row, roll_call).await?;
         let prospect = self.survey(disk, &host).await?;
         let newest = prospect.witnessed.as_ref().unwrap_or(&prospect.head);
-        // The survey has just read the folder. A host's earlier trouble with it may still hide that the holders are gone.
-        let may_be_lost = matches!(row.wait.as_ref().map(|wait| &wait.trouble), Some(Trouble::Array(_)))
+        let (end, trouble) = (prospect.position, row.wait.as_ref().map(|wait| &wait.trouble));
+        // The survey has just read the folder, so it overrules the listing, for which the array may have been silent.
+        let is_rescued = end.is_rescue() && !end.is_spare() && end.epoch() == newest.epoch;
+        // A host's earlier trouble with the folder may still hide that the holders are gone.
+        let may_be_lost = (row.lacks_holders || matches!(trouble, Some(Trouble::Array(_))))
+            && !is_rescued
             && !row.only_on.is_empty()
             && !row.only_on.iter().any(|holder| roll_call.has_answered(*holder));
         // A listing asks only members, so it has missed a holder that has joined again since.
         let is_held = row.only_on.contains(&host.member.id)
             && row.head.as_ref().is_some_and(|head| roll_call.has_log(host.member.id, disk.id, head))
             && !is_damaged(&prospect)
-            && !matches!(row.wait.as_ref().map(|it| &it.trouble), Some(Trouble::Damaged(_) | Trouble::HomeDiffers(_)));
-        let waits = row.state == DiskState::Waiting && !is_held;
+            && !matches!(trouble, Some(Trouble::Damaged(_) | Trouble::HomeDiffers(_)));
+        let is_whole = is_rescued
+            && !is_damaged(&prospect)
+            && !matches!(trouble, Some(Trouble::Damaged(_) | Trouble::HomeDiffers(_) | Trouble::WentBack { .. }));
+        let waits = row.state == DiskState::Waiting && !is_held && !is_whole;
         if prospect.lost.is_none() && prospect.witnessed.is_none() && !waits && !may_be_lost {
             return Ok(None);
         }
@@ -117,8 +132,6 @@ impl Operator {
             false if newest.owner().is_none() && !is_damaged(&prospect) => return Ok(None),
             false => &self.call_roll(&Vec::from_iter(newest.holders())).await?,
         };
-        let end = prospect.position;
-        let is_rescued = end.is_rescue() && !end.is_spare() && end.epoch() == newest.epoch;
         let holders = Vec::from_iter(newest.holders().filter(|_| !is_rescued));
         // A holder that reopens the disk seals its own log, which stops the others as its death would (S5).
         if !holders.contains(&host.member.id) {
@@ -264,16 +277,25 @@ impl Operator {
 
     /// No host looks at a closed disk until it is used, so its head is read here. The array may have gone back, or a power
     /// cut may have come between the disk's opening and its witness. The row then gets the state that this head gives it.
-    async fn waits_for_reopen(&self, glance: &Glance<'_>, row: &mut DiskRow) -> Result<bool> {
+    /// None if the array is silent.
+    async fn waits_for_reopen(&self, glance: &Glance<'_>, row: &mut DiskRow) -> Result<Option<bool>> {
         if let Some(Trouble::NoHolder(_) | Trouble::WentBack { .. } | Trouble::Damaged(_) | Trouble::HomeDiffers(_)) =
             row.wait.as_ref().map(|wait| &wait.trouble)
         {
-            return Ok(true);
+            return Ok(Some(true));
         }
-        let Some(witnessed) = &row.head else { return Ok(false) };
-        let Some(Ok(found)) = glance.head(row.record.id).await else { return Ok(false) };
+        if row.lacks_holders {
+            return Ok(Some(true));
+        }
+        let Some(witnessed) = &row.head else { return Ok(Some(false)) };
+        let found = match glance.head(row.record.id).await {
+            Some(Ok(found)) => found,
+            // An owner would have told of its trouble.
+            None if row.owner.is_none() => return Ok(None),
+            _ => return Ok(Some(false)),
+        };
         if witnessed.supersedes(found.epoch) {
-            return Ok(true);
+            return Ok(Some(true));
         }
         let is_orphaned = found.epoch != witnessed.epoch
             && found.owner().is_some()
@@ -282,7 +304,7 @@ impl Operator {
         if is_orphaned {
             row.state = DiskState::Waiting;
         }
-        Ok(is_orphaned)
+        Ok(Some(is_orphaned))
     }
 }
 

@@ -3,16 +3,18 @@
 use crate::disks::waits::patience;
 use crate::{Operator, notice, on_array, some_of};
 use anyhow::{Context, Result, anyhow, ensure};
+use blockpool_array::notices::Daemon;
 use blockpool_block::{Incarnation, SessionId};
-use blockpool_cluster::etcd::HostEntry;
+use blockpool_cluster::etcd::{HostEntry, host_id};
 use blockpool_cluster::links;
 use blockpool_disk::{Stats, Trouble};
 use futures::future::join_all;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 use tokio::time::{sleep, timeout};
 
 /// A hung array must not hold up the forgetting of a host.
-const SIGNED_OUT_WITHIN: Duration = Duration::from_secs(2);
+const SIGNED_OUT_WITHIN: Duration = Duration::from_secs(4);
 /// A host with nothing in its way has left well within this.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(5);
 /// Outlasts the membership of a daemon that has ended without giving it up.
@@ -167,19 +169,13 @@ impl Operator {
 
     /// For a host that is gone for good: it no longer counts, or is missed.
     pub async fn forget(&self, name: &str, trust: Trust) -> Result<()> {
-        let entry = self.host(name).await?;
         let holdings = self.holdings().await?;
-        ensure!(self.running(&entry).await?.is_empty(), "{name} is running; evacuate it first");
-        // A reopen or a delete takes a forgotten holder for gone (R28).
-        if let Some(disk) = self.list_disks().await?.iter().find(|disk| disk.only_on.contains(&entry.id)) {
-            let roll_call = self.call_roll(&[entry.id]).await?;
-            roll_call
-                .ensure_explained(&[entry.id])
-                .with_context(|| format!("{name} may still serve disk {}", disk.name))?;
+        if self.etcd.host_named(name).await?.is_none() && self.array_knows_host(name).await {
+            let address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
+            on_array(self.notices.retire(&Daemon { name: name.into(), run: 0, address, is_forwarded: false })).await?;
+        } else {
+            self.retire(name).await?;
         }
-        ensure!(self.etcd.retire(&entry).await?, "{name} has just started again; evacuate it first");
-        // If this fails, `blockpool recover` will only name one host too many.
-        _ = timeout(SIGNED_OUT_WITHIN, self.notices.sign_out(name)).await;
         match trust {
             Trust::Keep => {}
             Trust::Revoke if self.speaks_as(name, &holdings)? => notice(&format!(
@@ -193,6 +189,38 @@ impl Operator {
             ));
         }
         Ok(())
+    }
+
+    /// A recovery makes no entry for a host that had stopped in order.
+    async fn array_knows_host(&self, name: &str) -> bool {
+        let names = timeout(SIGNED_OUT_WITHIN, self.notices.names_of(host_id(name))).await;
+        matches!(names, Ok(Ok(names)) if names.iter().any(|it| it == name))
+    }
+
+    async fn retire(&self, name: &str) -> Result<()> {
+        let entry = self.host(name).await?;
+        ensure!(self.running(&entry).await?.is_empty(), "{name} is running; evacuate it first");
+        // A reopen or a delete takes a forgotten holder for gone (R28).
+        if let Some(disk) = self.list_disks().await?.iter().find(|disk| disk.only_on.contains(&entry.id)) {
+            let roll_call = self.call_roll(&[entry.id]).await?;
+            roll_call
+                .ensure_explained(&[entry.id])
+                .with_context(|| format!("{name} may still serve disk {}", disk.name))?;
+        }
+        ensure!(self.etcd.retire(&entry).await?, "{name} has just started again; evacuate it first");
+        // If this fails, `blockpool recover` will only name one host too many.
+        _ = timeout(SIGNED_OUT_WITHIN, self.retire_on_array(&entry)).await;
+        Ok(())
+    }
+
+    async fn retire_on_array(&self, entry: &HostEntry) -> Result<()> {
+        let HostEntry { name, address, is_forwarded, .. } = entry.clone();
+        let daemon = |run, address| Daemon { name: name.clone(), run, address, is_forwarded };
+        self.notices.retire(&daemon(if entry.powered_off { 0 } else { entry.id.run }, address)).await?;
+        for (replaced, address) in &entry.replaced {
+            self.notices.retire(&daemon(replaced.run, *address)).await?;
+        }
+        Ok(self.notices.sign_out_if(|daemon| daemon.name == name).await?)
     }
 
     pub(crate) async fn host(&self, name: &str) -> Result<HostEntry> {

@@ -84,7 +84,7 @@ impl Operator {
         self.claims().clear(claimed).await
     }
 
-    pub(crate) async fn ensure_unneeded(&self, image: &Image, overlays: Overlays) -> Result<()> {
+    pub(crate) async fn ensure_unneeded(&self, image: &Image, overlays: Overlays, force: Force) -> Result<()> {
         let holders = self.holders_of(image).await?;
         let (name, clones) = (&image.volume.name, self.etcd.count_clones(image.id).await?);
         ensure!(clones == 0, "image {name} is in use by {clones} clones; delete or release them first");
@@ -95,6 +95,9 @@ impl Operator {
             some_of(&holders)
         );
         self.ensure_no_clients(name).await?;
+        if force == Force::No {
+            self.ensure_no_cut_off_reader(image).await?;
+        }
         let left_out = self.left_out().await?;
         for left_out in &left_out {
             self.ensure_is_no_clone(left_out, image).await?;

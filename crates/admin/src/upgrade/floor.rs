@@ -1,6 +1,6 @@
 //! The last step of an upgrade host by host: raising the site's floor (D14).
 
-use crate::{Operator, notice, some_of};
+use crate::{Operator, notice, on_array, some_of};
 use anyhow::{Context, Result, ensure};
 use blockpool_array::notices::Notices;
 use blockpool_cluster::etcd::{HostEntry, check_floor};
@@ -29,12 +29,32 @@ impl Operator {
             notice(&format!("The site has this version's format already: its floor is level {level}."));
             return Ok(());
         }
-        ensure_none_is_behind(&self.etcd.hosts().await?)?;
+        let hosts = self.etcd.hosts().await?;
+        ensure_none_is_behind(&hosts)?;
+        let unlisted = on_array(unlisted_hosts(&self.notices, &hosts)).await;
+        let unlisted = unlisted.context("can't note the floor on the array; check the mount")?;
+        ensure!(
+            unlisted.is_empty(),
+            "some hosts have not run since a recovery ({}); start them with this version, or run `blockpool forget HOST` \
+             for one that is gone for good",
+            some_of(&unlisted)
+        );
+        self.copy_all_saves_to_array().await?;
         keep_own_floor(&self.notices).await.context("can't note the floor on the array; check the mount")?;
         ensure_none_is_behind(&self.etcd.raise_floor().await?)?;
         notice(&format!("The site's floor is level {level} now, and no host can go back below that."));
         Ok(())
     }
+}
+
+/// Those that have run on this array and were never forgotten, but have no entry, since they had stopped before a recovery.
+pub(super) async fn unlisted_hosts(
+    notices: &Notices,
+    hosts: &[HostEntry],
+) -> Result<Vec<String>, blockpool_array::Error> {
+    let (mut names, retired) = tokio::try_join!(notices.host_names(), notices.retired())?;
+    names.retain(|name| hosts.iter().all(|it| it.name != *name) && retired.iter().all(|it| it.name != *name));
+    Ok(names.into_iter().collect())
 }
 
 fn ensure_none_is_behind(hosts: &[HostEntry]) -> Result<()> {

@@ -1,11 +1,19 @@
-//! `blockpool upgrade status`. It asks only etcd, so it also works where this program can't talk to the hosts.
+//! `blockpool upgrade status`. It asks no host, so it also works where this program can't talk to the hosts.
 
+use super::floor::unlisted_hosts;
 use crate::some_of;
 use anyhow::Result;
+use blockpool_array::Array;
+use blockpool_array::notices::Notices;
 use blockpool_cluster::etcd::{Etcd, EtcdError};
 use blockpool_config::Config;
 use blockpool_host::Release;
 use serde::Serialize;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// This works without the array. The command that raises the floor does not.
+const ARRAY_ANSWERS_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(Serialize)]
 pub struct UpgradeStatus {
@@ -33,11 +41,23 @@ pub async fn upgrade_status(config: &Config) -> Result<UpgradeStatus> {
     let etcd = Etcd::connect_patiently(&config.etcd.urls()?, &config.credentials()?).await?;
     let (_, floor) = etcd.floor().await?.ok_or(EtcdError::Empty)?;
     let (entries, members) = (etcd.hosts().await?, etcd.members().await?);
+    let mut unlisted = Vec::new();
+    if (Release::FIRST_LEVEL..Release::OWN.level).contains(&floor) {
+        let notices = Notices::of_no_cluster(Array::new(&config.array, None));
+        let found = timeout(ARRAY_ANSWERS_WITHIN, unlisted_hosts(&notices, &entries)).await;
+        unlisted = found.ok().and_then(Result::ok).unwrap_or_default();
+    }
     let mut hosts = Vec::from_iter(entries.into_iter().filter(|it| !it.retired).map(|entry| HostRelease {
         is_up: members.iter().any(|live| live.member.id == entry.id),
         name: entry.name,
         version: entry.version,
         release: entry.release,
+    }));
+    hosts.extend(unlisted.into_iter().map(|name| HostRelease {
+        name,
+        is_up: false,
+        version: None,
+        release: Release::default(),
     }));
     hosts.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
     Ok(UpgradeStatus { floor, level: Release::OWN.level, next_step: next_step(Release::OWN, floor, &hosts), hosts })

@@ -429,7 +429,7 @@ pub enum AttachmentCommand {
         #[arg(required_unless_present = "readers")]
         token: Option<Token>,
         /// Say instead that the readers over TCP or behind a relay that have not said goodbye have ended
-        // Lets such clients read the plain name again after a reset. Off, since one that lives would reconnect into other
+        // Lets such clients read the plain name again after a reset, and frees what they read for a delete. Off, since one that lives would reconnect into other
         // content. Use it when a refusal names it (journal/bugs/neighbour-lets-tcp-reader-mix.md).
         #[arg(long, conflicts_with = "token")]
         readers: bool,

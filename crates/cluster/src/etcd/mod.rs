@@ -43,6 +43,6 @@ pub use pruning::FormerName;
 pub use quorum::{Census, EtcdMember, Quorum, VOTERS, member_name};
 pub use rebuild::{Rebuild, Succession, Vacancy};
 pub use registry::{HostEntry, Whereabouts, host_id};
-pub use saves::Versions;
+pub use saves::{Saver, Versions};
 pub use upgrade::OldEtcd;
 pub use vms::Voucher;

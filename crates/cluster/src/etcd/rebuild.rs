@@ -6,7 +6,7 @@
 use super::client::{GETS_PER_TXN, decode, delete, delete_all, encode, get, put, unchanged};
 use super::floor::put_cluster;
 use super::witnesses::put_witness;
-use super::{DesktopSet, Etcd, EtcdError, HostEntry, Named, keys};
+use super::{DesktopSet, Etcd, EtcdError, HostEntry, Named, Saver, Versions, keys};
 use blockpool_block::{ClusterId, DiskId, DiskRecord, Image};
 use blockpool_disk::{Head, Witness};
 use etcd_client::{Compare, CompareOp, KeyValue, TxnOp};
@@ -57,8 +57,10 @@ impl Vacancy {
     pub async fn claim(self, succession: Succession) -> Result<Rebuild, EtcdError> {
         let claim = Claim { token: rand::random(), succession };
         let when = vec![unchanged(keys::CLUSTER, 0), unchanged(keys::RECOVERY, self.claim_revision)];
-        let mut then =
-            Vec::from([keys::NAMES, keys::CLONES, keys::WITNESSES, keys::HOSTS, keys::DESKTOP_SETS].map(delete_all));
+        let mut then = Vec::from(
+            [keys::NAMES, keys::CLONES, keys::WITNESSES, keys::HOSTS, keys::DESKTOP_SETS, keys::LAST_SAVES]
+                .map(delete_all),
+        );
         then.push(put(keys::RECOVERY, encode(&claim)));
         self.etcd.txn(when, then, vec![]).await?;
         let rebuild = Rebuild { etcd: self.etcd, claim };
@@ -100,6 +102,10 @@ impl Rebuild {
 
     pub async fn add_desktop_sets(&self, sets: &[DesktopSet]) -> Result<(), EtcdError> {
         self.write_all(&Vec::from_iter(sets.iter().map(|it| put(&keys::desktop_set(&it.name), encode(it))))).await
+    }
+
+    pub async fn add_saves(&self, saves: &[(Saver, Versions)]) -> Result<(), EtcdError> {
+        self.write_all(&Vec::from_iter(saves.iter().map(|(saver, versions)| put(&saver.key(), encode(versions))))).await
     }
 
     /// With none, the first daemon to start sets N.

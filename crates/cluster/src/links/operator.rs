@@ -3,7 +3,7 @@
 use super::frame::{read_json, write_json};
 use super::health::ArrayHealth;
 use super::hello::{CallFor, greet};
-use super::readers::Reader;
+use super::readers::{Reader, Reading};
 use crate::tls::{Credentials, Serial};
 use blockpool_block::{
     ClusterId, DiskId, DiskRecord, Fingerprint, Image, Incarnation, SessionId, Sight, Token, VisitId, Volume,
@@ -54,6 +54,9 @@ pub struct HostStatus {
     pub array: ArrayHealth,
     /// Those on the array that are this daemon's, and not an earlier one's of its host.
     pub sessions: Vec<RangeInclusive<SessionId>>,
+    /// The tokens of VMs that have yet to reconnect (R34).
+    #[serde(default)]
+    pub idle_tokens: Vec<Token>,
     pub host: blockpool_host::Status,
 }
 
@@ -107,6 +110,8 @@ pub enum Question {
     LastReadBy(String),
     /// No reader of this name whose process this host can't see will reconnect.
     ForgetReaders(String),
+    /// The readers of images and disks that may come back, although the host can't see their processes.
+    CutOffReaders,
     /// A process that has had another token under this export's name may have the present one.
     Plug(String),
     /// Close the token's connections, so that its client makes a new handshake.
@@ -141,6 +146,7 @@ pub enum Answer {
     Disk(Box<Result<Outcome, CommandError>>),
     User(TokenUser),
     Readers(Vec<Reader>),
+    Readings(Vec<Reading>),
     /// None if it is unreadable.
     FirstBlock(Option<Vec<u8>>),
     Noted,
@@ -207,6 +213,11 @@ impl HostClient {
     pub async fn reader_of(&self, disk: &str) -> io::Result<TokenUser> {
         let Answer::User(user) = self.ask(Question::ReaderOf(disk.into())).await? else { return Err(wrong_answer()) };
         Ok(user)
+    }
+
+    pub async fn cut_off_readers(&self) -> io::Result<Vec<Reading>> {
+        let Answer::Readings(readings) = self.ask(Question::CutOffReaders).await? else { return Err(wrong_answer()) };
+        Ok(readings)
     }
 
     pub async fn readers(&self) -> io::Result<Vec<Reader>> {

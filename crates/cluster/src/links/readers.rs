@@ -14,6 +14,9 @@ pub struct Reader {
     pub pid: Option<i32>,
     /// The UUID of the VM that this process runs.
     pub vm: Option<String>,
+    /// It has no connection, and its host can't see whether it has ended.
+    #[serde(default)]
+    pub is_cut_off: bool,
 }
 
 /// What a client without a token reads.

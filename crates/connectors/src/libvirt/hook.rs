@@ -4,8 +4,8 @@ use super::domain::{Access, Domain};
 use super::files::Files;
 use super::stamp::Way;
 use super::{admission, announcing, arrival, departure, pin, readers, save_file, virsh, watch};
-use crate::manager::background::log;
-use crate::manager::ending::resume_retries;
+use crate::manager::background::{log, logged};
+use crate::manager::ending::{resume_retries, tell_of_save};
 use crate::manager::site::{Manager, Site};
 use anyhow::{Context, Result, ensure};
 use std::path::Path;
@@ -83,6 +83,9 @@ async fn answer(config: &Path, files: &Files, call: Call<'_>, xml: &str) -> Resu
     if call == Call::Migrate || call == Call::Started && files.loads_memory().unwrap_or(false) {
         readers::ensure_can_migrate(&site, &domain).await?;
     }
+    if is_other_vm && !site.shared_by(&domain).is_empty() {
+        _ = logged(follow_reader(&site, &domain, files, call).await);
+    }
     match call {
         // It may have had a disk that was unplugged.
         Call::Release { reason } => match departure::release(&site, &domain, files, reason).await {
@@ -112,4 +115,18 @@ async fn answer(config: &Path, files: &Files, call: Call<'_>, xml: &str) -> Resu
         }
     }
     Ok(None)
+}
+
+/// No head tells of the save of a VM that only reads our disks, so the site is told under the VM's UUID (R35).
+async fn follow_reader(site: &Site, domain: &Domain, files: &Files, call: Call<'_>) -> Result<()> {
+    let vm = &domain.uuid;
+    match call {
+        Call::Started => tell_of_save(site, vm, &[].into()).await,
+        Call::Stopped if files.is_saving()? => site.ledger.note_saving(vm),
+        // libvirt may give no reason for a save, or another if it has died at the end of one.
+        Call::Release { reason } if reason == "saved" || site.ledger.was_saving(vm) => {
+            tell_of_save(site, vm, &site.shared_by(domain)).await
+        }
+        _ => Ok(()),
+    }
 }

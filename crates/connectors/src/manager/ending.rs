@@ -8,6 +8,7 @@ use blockpool_admin::{Handover, Operator};
 use blockpool_block::Token;
 use futures::TryFutureExt;
 use futures::future::join_all;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -55,6 +56,31 @@ async fn take_or_leave(site: &Site, owed: &[(Step, Held)]) -> Result<()> {
     Ok(())
 }
 
+/// For a VM with no token: it has been saved and reads these names, or with none it has started again. What doesn't
+/// succeed at once is left to [`retry`].
+pub async fn tell_of_save(site: &Site, vm: &str, names: &BTreeSet<&str>) -> Result<()> {
+    let _lock = site.ledger.lock_for_save(vm)?;
+    let owed = site.ledger.owe_save(vm, names);
+    if let Err(error) = note_save(site, vm, names).await {
+        owed.with_context(|| format!("{error:#}"))?;
+        log(&format!("{error:#}; it is tried again until it succeeds"));
+        spawn(site, "retry", [])?;
+    }
+    Ok(())
+}
+
+async fn note_save(site: &Site, vm: &str, names: &BTreeSet<&str>) -> Result<()> {
+    let noted = within(IN_THE_HOOK, async { site.operator().await?.note_save_of_vm(vm, names).await }).await;
+    noted.with_context(|| format!("can't note what VM {vm} needs for a restore"))?;
+    site.ledger.settle_save(vm)
+}
+
+async fn retry_save(site: &Site, vm: &str) -> Result<()> {
+    let _lock = site.ledger.lock_for_save(vm)?;
+    let Some(names) = site.ledger.owed_save(vm)? else { return Ok(()) };
+    note_save(site, vm, &names.iter().map(String::as_str).collect()).await
+}
+
 /// For a host that has just booted, where no manager need ever call.
 pub fn resume_all_retries(config: &Path) {
     for manager in [Manager::Libvirt, Manager::Proxmox] {
@@ -66,7 +92,11 @@ pub fn resume_all_retries(config: &Path) {
 
 /// In case the process that retries has been killed.
 pub fn resume_retries(site: &Site) -> Result<()> {
-    if site.ledger.owed()?.is_empty() { Ok(()) } else { spawn(site, "retry", []) }
+    if site.ledger.owed()?.is_empty() && site.ledger.vms_with_owed_saves()?.is_empty() {
+        Ok(())
+    } else {
+        spawn(site, "retry", [])
+    }
 }
 
 /// Ends when nothing is owed any more.
@@ -80,11 +110,13 @@ pub async fn retry(config: &Path, manager: Manager) -> Result<()> {
     let site = site?;
     let _lock = site.ledger.lock_for_retries()?;
     loop {
-        let owed = site.ledger.owed()?;
-        if owed.is_empty() {
+        let (owed, vms) = (site.ledger.owed()?, site.ledger.vms_with_owed_saves()?);
+        if owed.is_empty() && vms.is_empty() {
             return Ok(());
         }
-        if attempt(&site, &owed, EACH_RETRY).await.is_err() {
+        let saves = join_all(vms.iter().map(|vm| retry_save(&site, vm)));
+        let (steps, saves) = tokio::join!(attempt(&site, &owed, EACH_RETRY), saves);
+        if steps.is_err() || saves.iter().any(Result::is_err) {
             sleep(RETRY_PAUSE).await;
         }
     }

@@ -7,8 +7,8 @@
 //! | `reads/TOKEN` | The versions of the saved VM's read-only disks, if etcd is to get them with that step |
 //! | `detach/TOKEN`, `retire/TOKEN`, `handover/TOKEN`, `leave/TOKEN` | The disk's name, for a step that a release before 0.3.0 owes |
 //!
-//! A step that has failed once must outlive a reboot. If the ledger is under /run, it has a second `owed` at the same
-//! path under /var/lib.
+//! A step that has failed once must outlive a reboot. If the ledger is under /run, it has a second `owed` and `reads` at the
+//! same path under /var/lib. Only there is `saves/VM`: what a VM with no token reads in its save, until the site knows that.
 //!
 //! Each file appears by a rename, so a process that is killed leaves no half of one.
 
@@ -18,10 +18,11 @@ use blockpool_block::Token;
 use blockpool_cluster::etcd::Versions;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 
 pub struct Ledger {
     folder: PathBuf,
@@ -63,7 +64,7 @@ impl Step {
 impl Ledger {
     pub fn beside(socket: &Path, ending: &str) -> Ledger {
         let folder = socket.with_added_extension(ending);
-        let lasting = blockpool_config::lasting_path(&folder).join("owed");
+        let lasting = blockpool_config::lasting_path(&folder);
         Ledger { folder, lasting }
     }
 
@@ -86,15 +87,17 @@ impl Ledger {
         Ok(owed)
     }
 
-    /// Puts an owed step on the host's disk.
+    /// Puts an owed step on the host's disk, with all that it needs.
     pub fn keep(&self, owed: &(Step, Held)) -> Result<()> {
-        let path = self.lasting.join(owed.1.token.to_string());
-        write(&path, owed, File::sync_all)?;
-        File::open(&self.lasting).and_then(|folder| folder.sync_all()).with_context(|| trouble(&path))
+        let token = owed.1.token;
+        if let Some(versions) = self.owed_reads(token) {
+            put_durably(&self.lasting_path("reads", token), &versions)?;
+        }
+        put_durably(&self.lasting_path("owed", token), owed)
     }
 
     pub fn owed(&self) -> Result<Vec<(Step, Held)>> {
-        let mut owed: BTreeMap<Token, (Step, Held)> = list(&self.lasting)?;
+        let mut owed: BTreeMap<Token, (Step, Held)> = list(&self.lasting.join("owed"))?;
         owed.extend(list(&self.folder.join("owed"))?);
         for step in [Step::Handover, Step::Leave, Step::Retire, Step::Detach] {
             let disks = list(&self.folder.join(step.word()))?;
@@ -108,15 +111,39 @@ impl Ledger {
     }
 
     pub fn owed_reads(&self, token: Token) -> Option<Versions> {
-        get(&self.path("reads", token)).ok()?
+        [self.path("reads", token), self.lasting_path("reads", token)].iter().find_map(|path| get(path).ok()?)
+    }
+
+    /// No names stand for the end of a save. The caller has [`Ledger::lock_for_save`].
+    pub fn owe_save(&self, vm: &str, names: &BTreeSet<&str>) -> Result<()> {
+        put_durably(&self.lasting_path("saves", vm), names)
+    }
+
+    pub fn owed_save(&self, vm: &str) -> Result<Option<BTreeSet<String>>> {
+        get(&self.lasting_path("saves", vm))
+    }
+
+    pub fn settle_save(&self, vm: &str) -> Result<()> {
+        let path = self.lasting_path("saves", vm);
+        if path.exists() { remove(&path) } else { Ok(()) }
+    }
+
+    pub fn vms_with_owed_saves(&self) -> Result<Vec<String>> {
+        Ok(list::<String, BTreeSet<String>>(&self.lasting.join("saves"))?.into_keys().collect())
+    }
+
+    /// Waits until no other process tells the site of this VM's save, so that an earlier word can't follow a later one.
+    pub fn lock_for_save(&self, vm: &str) -> Result<File> {
+        lock(&self.path("telling", vm))
     }
 
     pub fn settle(&self, step: Step, token: Token) -> Result<()> {
         let paths = [
-            self.lasting.join(token.to_string()),
+            self.lasting_path("owed", token),
             self.path("owed", token),
             self.path(step.word(), token),
             self.path("reads", token),
+            self.lasting_path("reads", token),
         ];
         // A read-only file system refuses to remove even what isn't there.
         paths.iter().filter(|path| path.exists()).try_for_each(|path| remove(path))
@@ -135,6 +162,10 @@ impl Ledger {
     pub fn path(&self, folder: &str, name: impl ToString) -> PathBuf {
         self.folder.join(folder).join(name.to_string())
     }
+
+    fn lasting_path(&self, folder: &str, name: impl ToString) -> PathBuf {
+        self.lasting.join(folder).join(name.to_string())
+    }
 }
 
 fn lock(path: &Path) -> Result<File> {
@@ -144,6 +175,16 @@ fn lock(path: &Path) -> Result<File> {
 
 pub fn put(path: &Path, value: &impl Serialize) -> Result<()> {
     write(path, value, |_| Ok(()))
+}
+
+fn put_durably(path: &Path, value: &impl Serialize) -> Result<()> {
+    write(path, value, File::sync_all)?;
+    // Its folder may be new, and the one above that too.
+    path.ancestors()
+        .skip(1)
+        .take(3)
+        .try_for_each(|folder| File::open(folder)?.sync_all())
+        .with_context(|| trouble(path))
 }
 
 fn write(path: &Path, value: &impl Serialize, finish: impl Fn(&File) -> io::Result<()>) -> Result<()> {
@@ -165,12 +206,13 @@ pub fn remove(path: &Path) -> Result<()> {
     unless_missing(path, fs::remove_file(path)).map(drop)
 }
 
-fn list<T: DeserializeOwned>(folder: &Path) -> Result<BTreeMap<Token, T>> {
+fn list<K: FromStr + Ord, T: DeserializeOwned>(folder: &Path) -> Result<BTreeMap<K, T>> {
     let mut found = BTreeMap::new();
     for entry in unless_missing(folder, fs::read_dir(folder))?.into_iter().flatten() {
         let entry = entry.with_context(|| trouble(folder))?;
-        if let Ok(token) = entry.file_name().to_string_lossy().parse() {
-            found.extend(get(&entry.path())?.map(|it| (token, it)));
+        // Only a partial file has an extension.
+        if let (Ok(key), None) = (entry.file_name().to_string_lossy().parse(), entry.path().extension()) {
+            found.extend(get(&entry.path())?.map(|it| (key, it)));
         }
     }
     Ok(found)
@@ -198,14 +240,17 @@ mod tests {
     #[test]
     fn a_step_that_is_kept_outlives_run() {
         let packaged = Ledger::beside(Path::new("/run/blockpool/nbd.sock"), "libvirt");
-        assert_eq!(packaged.lasting, Path::new("/var/lib/blockpool/nbd.sock.libvirt/owed"));
+        assert_eq!(packaged.lasting, Path::new("/var/lib/blockpool/nbd.sock.libvirt"));
         let root = tempfile::tempdir().unwrap();
         let ledger = Ledger { folder: root.path().join("run"), lasting: root.path().join("lib") };
         let owed = ledger.end("vm", Held { disk: "disk".into(), token: Token(7) }, Step::Handover).unwrap();
+        let reads = Versions::from([("cd".into(), 1)]);
+        ledger.owe_reads(Token(7), &reads).unwrap();
         ledger.keep(&owed).unwrap();
         fs::remove_dir_all(&ledger.folder).unwrap();
         assert_eq!(ledger.owed().unwrap(), [owed]);
+        assert_eq!(ledger.owed_reads(Token(7)), Some(reads));
         ledger.settle(Step::Handover, Token(7)).unwrap();
-        assert_eq!(ledger.owed().unwrap(), []);
+        assert_eq!((ledger.owed().unwrap(), ledger.owed_reads(Token(7))), (vec![], None));
     }
 }

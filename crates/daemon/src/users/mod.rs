@@ -17,13 +17,13 @@ pub use notebook::{Note, Route};
 pub use process::{LocalClient, Process};
 
 use blockpool_block::{Attachments, DiskId, Map, Standing, Token, Volume};
-use blockpool_cluster::links::{Reader, TokenUser};
+use blockpool_cluster::links::{Reader, Reading, TokenUser};
 use blockpool_cluster::pins::is_plain;
 use lasting::LastingNotes;
 use notebook::Notebook;
 use std::collections::BTreeSet;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::time::timeout;
@@ -69,7 +69,13 @@ impl User {
     }
 
     fn counts_as_reader(&self) -> bool {
-        self.note.token.is_none() && (self.visits > 0 || !self.is_unseen_reader())
+        self.note.token.is_none() && (self.visits > 0 || !self.is_unseen_reader() || self.is_cut_off_reader())
+    }
+
+    /// It didn't end its connection itself, and nothing can show that it has ended since.
+    fn is_cut_off_reader(&self) -> bool {
+        // A plain name's note also stays when its reader hangs up, but only to keep it from other content.
+        self.is_unseen_reader() && self.is_awaited && (self.note.route != Route::Lost || !is_plain(&self.note.export))
     }
 
     /// It stands for every reader of that export on a machine.
@@ -104,7 +110,7 @@ pub enum Stage {
 
 /// The living processes of this machine that hold the token. It goes by the notes, and so needs neither daemon nor etcd.
 pub fn holders_here(socket: &Path, token: Token) -> io::Result<Vec<i32>> {
-    let notes = notebook::read(&folder_beside(socket))?.into_iter().filter_map(|(_, note)| note);
+    let notes = notebook::read(socket)?.into_iter().filter_map(|(_, note)| note);
     let processes = notes.filter(|note| note.token == Some(token)).filter_map(|note| note.process);
     Ok(processes.filter(|process| !process.has_ended()).map(|process| process.pid).collect())
 }
@@ -122,16 +128,12 @@ pub fn disk_open_here(socket: &Path, token: Token) -> Option<DiskId> {
 
 fn notes_beside(socket: &Path) -> Option<impl Iterator<Item = Note>> {
     let socket = socket.canonicalize().unwrap_or_else(|_| socket.into());
-    Some(notebook::read(&folder_beside(&socket)).ok()?.into_iter().filter_map(|(_, note)| note))
-}
-
-fn folder_beside(socket: &Path) -> PathBuf {
-    socket.with_added_extension("users")
+    Some(notebook::read(&socket).ok()?.into_iter().filter_map(|(_, note)| note))
 }
 
 impl Users {
     pub fn beside(socket: &Path) -> io::Result<Users> {
-        let (notebook, notes) = Notebook::open(folder_beside(socket))?;
+        let (notebook, notes) = Notebook::open(socket)?;
         let vm_readings = Arc::new(VmReadings::default());
         notes.iter().for_each(|(_, note)| vm_readings.enter(note));
         let (lasting, copies) = LastingNotes::open(socket)?;
@@ -205,11 +207,19 @@ impl Users {
 
     /// Who has, or would ask again for, a disk of this name without a token.
     pub fn reader_of(&self, name: &str) -> TokenUser {
-        self.user(|it| it.note.export.split('/').next() == Some(name))
+        let is_refused_anyway = |it: &User| it.visits == 0 && it.is_unseen_reader() && !is_plain(&it.note.export);
+        self.user(|it| it.note.export.split('/').next() == Some(name) && !is_refused_anyway(it))
     }
 
     pub fn readers(&self) -> Vec<Reader> {
-        self.living(User::counts_as_reader).iter().filter_map(Note::reader).collect()
+        let reader =
+            |it: &User| Some(Reader { is_cut_off: it.visits == 0 && it.is_unseen_reader(), ..it.note.reader()? });
+        self.living(User::counts_as_reader).iter().filter_map(reader).collect()
+    }
+
+    /// Of disks and images. This host can't see their processes, and they may come back.
+    pub fn cut_off_readings(&self) -> Vec<Reading> {
+        self.state().users.values().filter(|it| it.is_cut_off_reader()).filter_map(|it| it.note.reading).collect()
     }
 
     /// The disks of those readers, without a look at their processes.
@@ -226,14 +236,20 @@ impl Users {
 
     /// The name of the disk or image of each living process that has yet to reconnect.
     pub fn idle(&self) -> Vec<String> {
-        self.living(|it| it.visits == 0 && it.note.process.is_some()).iter().map(|it| it.name().into()).collect()
+        self.living(|it| it.visits == 0 && it.note.process.is_some()).iter().map(|it| it.note.name().into()).collect()
+    }
+
+    /// Those whose clients were cut off and may come back, without a look at their processes.
+    pub fn idle_tokens(&self) -> Vec<Token> {
+        let is_meant = |it: &&User| it.is_awaited && it.visits == 0 && it.note.route != Route::Lost;
+        self.state().users.values().filter(is_meant).filter_map(|it| it.note.token).collect()
     }
 
     fn user(&self, is_meant: impl Fn(&User) -> bool) -> TokenUser {
-        let notes = self.living(is_meant);
-        match notes.iter().find_map(|it| it.process) {
+        let users = self.living(is_meant);
+        match users.iter().find_map(|it| it.note.process) {
             Some(process) => TokenUser::Idle { pid: process.pid },
-            None if !notes.is_empty() => TokenUser::Unseen,
+            None if !users.is_empty() => TokenUser::Unseen,
             None => TokenUser::Nobody,
         }
     }
@@ -274,11 +290,16 @@ impl Users {
         self.state().users.values().filter(|it| it.is_awaited).filter_map(of).collect()
     }
 
-    /// Leaves out those that are known to have gone.
-    fn living(&self, is_meant: impl Fn(&User) -> bool) -> Vec<Note> {
-        let has_gone =
-            |it: &User| it.note.process.is_some_and(Process::has_ended) || it.visits == 0 && it.is_unplugged();
-        self.copies(is_meant).into_iter().filter(|it| !has_gone(it)).map(|it| it.note).collect()
+    /// Leaves out those that are known to have gone. A reader's process may have passed its connection on and ended, as
+    /// `nbd-client` does. Such a one is given without its process. The driver knows of the tokens' connections.
+    fn living(&self, is_meant: impl Fn(&User) -> bool) -> Vec<User> {
+        let unless_gone = |mut it: User| {
+            let has_ended = it.note.process.take_if(|process| process.has_ended()).is_some();
+            let has_gone =
+                if it.visits > 0 { has_ended && it.note.token.is_some() } else { has_ended || it.is_unplugged() };
+            (!has_gone).then_some(it)
+        };
+        self.copies(is_meant).into_iter().filter_map(unless_gone).collect()
     }
 
     /// The driver takes the lock too, so no process is looked at under it.
@@ -336,10 +357,11 @@ impl Drop for Visit {
         let (is_local, is_plain) = (user.note.route == Route::Unix, is_plain(&user.note.export));
         match self.stage {
             Stage::Handshake => {}
-            // Its name can't come to mean other content, and nothing would show its end.
-            _ if user.is_unseen_reader() && !is_plain => user.is_awaited = false,
             Stage::Connected if is_local => (user.is_awaited, user.nodes) = (true, None),
             Stage::Connected => (user.is_awaited, user.note.route) = (true, Route::Tcp),
+            // Unless the kernel tells processes apart, the one that was cut off may be another program.
+            _ if user.is_unseen_reader() && !is_plain => user.is_awaited &= user.note.hidden.is_none(),
+            _ if user.is_cut_off_reader() => {}
             Stage::HungUp if !is_local || user.is_unseen_reader() => {
                 (user.is_awaited, user.note.route) = (true, Route::Lost)
             }

@@ -202,6 +202,8 @@ fn the_log_of_three_owners_outlasts_the_loss_of_etcd() {
     cluster.ok("fence host-0 --powered-off");
     cluster.restart(Node::Host(1)).unwrap();
     disk.assert_is_served(&cluster, 3);
+    // This process lives on, so until then it counts as a VM that has yet to reconnect.
+    cluster.stop_guest(client, "vm");
     disk.assert_drains(&cluster);
 }
 

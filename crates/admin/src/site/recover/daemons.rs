@@ -4,7 +4,7 @@ use crate::hosts::roll_call::SILENT_AFTER;
 use crate::some_of;
 use anyhow::{Result, bail};
 use blockpool_array::notices::{Daemon, Notices};
-use blockpool_block::Incarnation;
+use blockpool_block::{Incarnation, Set};
 use blockpool_cluster::etcd::{HostEntry, host_id};
 use futures::future::join_all;
 use std::time::{Duration, Instant};
@@ -18,6 +18,8 @@ pub struct Roll {
     answered: Vec<Daemon>,
     /// Those that have not left, in order of name.
     signed_in: Vec<Daemon>,
+    /// Those that were forgotten or abandoned before this recovery, and that a head still names.
+    retired: Vec<Daemon>,
 }
 
 impl Roll {
@@ -42,7 +44,7 @@ impl Roll {
             let has_answered = |daemon: &&Daemon| answers.iter().any(|answer| answer.is_from(daemon));
             let answered = Vec::from_iter(signed_in.iter().filter(has_answered).cloned());
             if is_last_look || answered == signed_in {
-                return Ok(Roll { answered, signed_in });
+                return Ok(Roll { answered, signed_in, retired: Vec::new() });
             }
             sleep(POLL).await;
         }
@@ -78,8 +80,24 @@ impl Roll {
     /// A later recovery must know of the daemons that are silent, or stuck with their logs. One that a full array refuses
     /// is only not named there.
     pub async fn pass_on(&self, new: &Notices, abandon_hosts: bool) {
-        let silent = self.silent().filter(|_| !abandon_hosts);
-        join_all(silent.chain(self.leaving()).map(|daemon| new.sign_in(daemon))).await;
+        let pass_on = async |daemon| match abandon_hosts && !self.answered.contains(daemon) {
+            true => new.retire(daemon).await,
+            false => new.sign_in(daemon).await,
+        };
+        join_all(self.signed_in.iter().map(pass_on)).await;
+    }
+
+    /// With no entry, a reopen would take them for ended. A later daemon with the same name and address shows that they have.
+    pub async fn recall_retired(&mut self, notices: &Notices, holders: &Set<Incarnation>) -> Result<()> {
+        let is_known = |old: &Daemon| {
+            let mut daemons = self.signed_in.iter().chain(&self.answered);
+            daemons.any(|it| it.name == old.name && (it.run == old.run || it.address == old.address))
+        };
+        let mut retired = notices.retired().await?;
+        retired.retain(|it| holders.contains(&id_of(it)) && !is_known(it));
+        retired.dedup_by_key(|it| id_of(it));
+        self.retired = retired;
+        Ok(())
     }
 
     /// If this fails, their successors do it.
@@ -101,13 +119,15 @@ impl Roll {
             release: Default::default(),
             version: None,
             wished_replicas: None,
-            retired: abandon_hosts && !self.answered.contains(&namesakes[0])
+            retired: self.retired.contains(&namesakes[0])
+                || abandon_hosts && !self.answered.contains(&namesakes[0])
                 || forget_leavers && !self.signed_in.contains(&namesakes[0]),
             powered_off: false,
             replaced: namesakes[1..].iter().map(|other| (id_of(other), other.address)).collect(),
         };
         let left = self.answered.iter().filter(|daemon| self.signed_in.iter().all(|it| it.name != daemon.name));
-        let daemons = Vec::from_iter(self.signed_in.iter().chain(left).cloned());
+        let mut daemons = Vec::from_iter(self.signed_in.iter().chain(left).chain(&self.retired).cloned());
+        daemons.sort_by(|a, b| a.name.cmp(&b.name));
         daemons.chunk_by(|a, b| a.name == b.name).map(entry).collect()
     }
 

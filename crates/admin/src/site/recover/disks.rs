@@ -5,10 +5,13 @@ use crate::disks::heads::Glance;
 use crate::folders::{open_at_end, open_closed};
 use crate::names::records::follow_folder;
 use crate::{Bars, some_of};
+use anyhow::{Context, Result};
 use blockpool_array::Array;
-use blockpool_block::{DiskId, DiskRecord, Hold, Image};
+use blockpool_block::{DiskId, DiskRecord, Hold, Image, Incarnation, Set};
+use blockpool_cluster::etcd::{Saver, Versions};
 use blockpool_disk::{Head, Tenure, Trouble};
 use futures::{StreamExt, stream};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -72,6 +75,26 @@ impl Disks {
     /// With each disk's name and identity.
     pub fn heads_mut(&mut self) -> impl Iterator<Item = (&str, DiskId, &mut Head)> {
         self.0.iter_mut().filter_map(|Disk { record, head, .. }| Some((&*record.name, record.id, head.as_mut()?)))
+    }
+
+    /// Of the disks whose last writes may be in a daemon's memory alone.
+    pub fn holders(&self) -> Set<Incarnation> {
+        let open = self.0.iter().filter(|disk| disk.state != State::Whole);
+        open.flat_map(|disk| &disk.head).flat_map(Head::holders).collect()
+    }
+
+    /// An older copy of the array may have a head that names a later session. No fence could ever end that (S13).
+    pub async fn give_up_lost_sessions(&self, array: &Array) -> Result<()> {
+        for session in BTreeSet::from_iter(self.0.iter().filter_map(|disk| disk.head.as_ref()?.home_writer)) {
+            array.give_up_if_lost(session).await.context("can't give up the sessions that this copy lacks")?;
+        }
+        Ok(())
+    }
+
+    /// A deleted disk leaves the copy of its last save behind.
+    pub fn drop_saves_of_others(&self, saves: &mut Vec<(Saver, Versions)>) {
+        let disks = Set::from_iter(self.0.iter().map(|disk| disk.record.id));
+        saves.retain(|(saver, _)| !matches!(saver, Saver::Disk(disk) if !disks.contains(disk)));
     }
 
     pub fn count(&self) -> usize {

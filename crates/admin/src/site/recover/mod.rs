@@ -12,6 +12,7 @@ mod older;
 pub(crate) use inventory::disk_folders;
 pub use make_room::delete_to_make_room;
 
+use crate::attachments::saves::saves_on_array;
 use crate::desktops::copies;
 use crate::{Acceptance, Operator, notice, some_of};
 use anyhow::{Context, Result, bail};
@@ -106,6 +107,13 @@ async fn rebuild(config: &Config, etcd: &Etcd, vacancy: Vacancy, consent: Consen
     roll.sign_leavers_out(&notices).await;
     rebuild.add(&inventory.images, &disks.records(&inventory.images)).await?;
     rebuild.add_heads(&disks.heads()).await?;
+    roll.recall_retired(&notices, &disks.holders()).await?;
+    if consent.allow_older {
+        disks.give_up_lost_sessions(&array).await?;
+    }
+    let mut saves = saves_on_array(&array).await?;
+    disks.drop_saves_of_others(&mut saves);
+    rebuild.add_saves(&saves).await?;
     let (sets, unread_sets) = copies::read_all(&array).await?;
     rebuild.add_desktop_sets(&sets).await?;
     let replicas = notices.replicas().await?;

@@ -159,6 +159,18 @@ impl Sessions {
         block_on(fencing::report_off(&self.root_of(directory)?.marks(writer), number))
     }
 
+    /// A backup that goes file by file may have any part of a writer's files.
+    pub fn give_up_if_lost(&self, directory: &Directory, session: SessionId) -> io::Result<()> {
+        let (root, (writer, number)) = (self.root_of(directory)?, WriterId::of(session));
+        let marks = root.marks(writer);
+        let is_lost = match if_present(block_on(marks.get(Counter::Fenced)))? {
+            Some(fenced) if fenced > number => false,
+            Some(_) => if_present(holder::list(&root))?.unwrap_or_default().iter().all(|it| it.writer != writer),
+            None => true,
+        };
+        if is_lost { marks.create_fenced() } else { Ok(()) }
+    }
+
     pub fn session_of_dead_writer(&self) -> Option<SessionId> {
         let state = self.state();
         let own = state.writers.last().filter(|own| own.writer.has_died())?;

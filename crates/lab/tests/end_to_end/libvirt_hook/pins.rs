@@ -113,6 +113,51 @@ fn a_saved_vm_keeps_the_image_and_the_snapshot_that_it_reads_by_pinned_names() {
 }
 
 #[test]
+fn a_saved_vm_keeps_what_it_reads_through_a_recovery_with_or_without_a_disk_of_its_own() {
+    for own in [&DISKS[..1], &[]] {
+        let cluster = cluster_of_clones();
+        let mut libvirt = Libvirt::new(&cluster, 0, own);
+        for name in ["v101", CD] {
+            libvirt.devices += &libvirt.blockpool(&["xml", name, "--read-only"]).succeeds();
+        }
+        let discards = ["image delete v101".into(), format!("disk reset {CD}")];
+        let assert_are_refused = || {
+            discards.iter().for_each(|it| assert!(cluster.fails(it).contains("a saved VM reads"), "{it}"));
+        };
+        libvirt.launch(None, "").unwrap();
+        let saved = if own.is_empty() { String::new() } else { libvirt.metadata() };
+        libvirt.release_with(&libvirt.xml(&saved), "saved");
+        wait_until("the disk is detached", || is_detached(&cluster));
+        assert_are_refused();
+        cluster.ok("drain");
+        cluster.kill_all_hosts().unwrap();
+        cluster.lose_etcd();
+        cluster.ok("recover --abandon-hosts");
+        cluster.start_all_hosts().unwrap();
+        assert_are_refused();
+        libvirt.launch(Some("restore"), &saved).unwrap();
+        libvirt.release("shutdown");
+        discards.iter().for_each(|it| {
+            wait_until("what it has read is free", || cluster.run(&Vec::from_iter(it.split(' '))).is_ok())
+        });
+    }
+}
+
+#[test]
+fn the_save_of_a_vm_with_no_disk_of_its_own_is_noted_once_etcd_is_back() {
+    let cluster = cluster_of_clones();
+    let mut libvirt = Libvirt::new(&cluster, 0, &[]);
+    libvirt.devices = libvirt.blockpool(&["xml", "v101", "--read-only"]).succeeds();
+    libvirt.launch(None, "").unwrap();
+    cluster.kill(Node::Etcd(0)).unwrap();
+    libvirt.release_with(&libvirt.xml(""), "saved");
+    cluster.start(Node::Etcd(0)).unwrap();
+    let owed = cluster.socket(0).with_added_extension("libvirt").join("saves").join(UUID);
+    wait_until("the site has been told", || !owed.exists());
+    assert!(cluster.fails("image delete v101").contains("a saved VM reads"));
+}
+
+#[test]
 fn a_read_only_disk_is_plugged_in_by_its_pinned_name_with_no_attachment() {
     let cluster = cluster();
     let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
