@@ -78,6 +78,7 @@ pub async fn start(
     let (etcd, cluster) = find_cluster(config, &credentials).await?;
     managed::start_chores(config, &etcd);
     let users = Users::beside(&host.nbd_socket).context("can't keep notes beside host.nbd_socket")?;
+    users.suspect_relayed_readers(until_etcd_answers(async || etcd.old_contents().await).await?);
     let asker = copies::Asker::new(&host.name, &etcd, &credentials);
     // Hosts that start together ask each other about the array, and must not wait for answers.
     let array = name::hanging_up(&listeners.port, find_array(&etcd, cluster, config, host, &asker)).await?.0?;

@@ -184,6 +184,7 @@ impl Operator {
             answer.with_context(|| format!("{} doesn't answer; those that do have forgotten the readers", host.name))
         };
         self.named(name).await?;
+        self.etcd.forget_old_content(name).await?;
         let hosts = self.etcd.hosts().await?;
         let words = Vec::from_iter(hosts.iter().filter(|host| !host.retired && !host.powered_off).map(tell));
         first_failure(join_all(words).await)

@@ -35,7 +35,9 @@ pub(super) async fn upgrade(config: &Config, folder: &Path, marker: &MarkerFile,
     if !etcd.set_first_floor(cluster).await? {
         bail!("a daemon has just started; stop blockpool on every host");
     }
-    raise_marker(config, folder, marker).await.context("the upgrade is unfinished, and must be run again")?;
+    let unfinished = "the upgrade is unfinished, and must be run again";
+    etcd.note_old_contents().await.context(unfinished)?;
+    raise_marker(config, folder, marker).await.context(unfinished)?;
     notice("The site is upgraded. Start the daemons.");
     if config.etcd.managed.is_some() {
         notice(

@@ -17,7 +17,8 @@ pub use notebook::{Note, Route};
 pub use process::{LocalClient, Process};
 
 use blockpool_block::{Attachments, DiskId, Map, Standing, Token, Volume};
-use blockpool_cluster::links::{Reader, Reading, TokenUser};
+use blockpool_cluster::etcd::OldContent;
+use blockpool_cluster::links::{Content, Reader, Reading, TokenUser};
 use blockpool_cluster::pins::is_plain;
 use lasting::LastingNotes;
 use notebook::Notebook;
@@ -25,7 +26,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use tokio::time::timeout;
 use vm_readings::VmReadings;
 
@@ -42,6 +43,8 @@ struct State {
     notebook: Notebook,
     lasting: LastingNotes,
     users: Map<u64, User>,
+    /// By a disk's name, what a reader behind a relay may have had under 0.3.0, which has left no note of it.
+    suspected: Map<String, (DiskId, Content)>,
 }
 
 #[derive(Clone)]
@@ -141,7 +144,17 @@ impl Users {
         let users = copies.into_iter().chain(notes).map(|(number, note)| (number, User::left_by_earlier_daemon(note)));
         let users = Map::from_iter(users);
         users.iter().for_each(|(number, user)| drop(lasting.put(*number, &user.note)));
-        Ok(Users { state: Arc::new(Mutex::new(State { notebook, lasting, users })), vm_readings })
+        Ok(Users {
+            state: Arc::new(Mutex::new(State { notebook, lasting, users, suspected: Map::default() })),
+            vm_readings,
+        })
+    }
+
+    /// Like all notes of 0.3.0, these end with this machine's next boot.
+    pub fn suspect_relayed_readers(&self, contents: Vec<OldContent>) {
+        let booted_at = UNIX_EPOCH + Duration::from_secs(procfs::boot_time_secs().unwrap_or(0));
+        let contents = contents.into_iter().filter(|it| booted_at < it.upgraded_at);
+        self.state().suspected = contents.map(|it| (it.name, (it.disk, Content::Since(it.content_since)))).collect();
     }
 
     /// The note is in its file when this returns. A process that comes back by a name is refused if that has come to mean
@@ -191,7 +204,11 @@ impl Users {
         for User { note: gone, .. } in unplugged {
             self.state().forget(|it| differs(&it.note) && (it.note.disk, it.note.reading) == (gone.disk, gone.reading));
         }
-        rest.into_iter().map(|it| it.note).find(Note::may_mix_contents)
+        rest.into_iter().map(|it| it.note).find(Note::may_mix_contents).or_else(|| {
+            let may_be_relayed = note.process.is_none() && note.route == Route::Unix;
+            let (disk, earlier) = *self.state().suspected.get(&note.export).filter(|_| may_be_relayed)?;
+            (content(note) != (Some(disk), Some(earlier))).then(|| note.clone())
+        })
     }
 
     /// For a token that has no connection.
@@ -232,6 +249,7 @@ impl Users {
         let (is_meant, mut state) = (|it: &User| it.is_unseen_reader() && it.note.name() == name, self.state());
         state.users.values_mut().filter(|it| is_meant(it)).for_each(|it| it.is_awaited = false);
         state.forget(is_meant);
+        state.suspected.remove(name);
     }
 
     /// The name of the disk or image of each living process that has yet to reconnect.
