@@ -8,3 +8,5 @@
 
 **Tried in 959864db, and taken back.** The owner did not seal while a stopping peer still mirrored, so the guest went on. But a guest that stays connected until the power goes then leaves a disk that needs a reopen,
 against P43: lingering-hosts-need-reopen and open-connection-needs-reopen failed. A seal can't be undone without etcd, so one of the two must give way until a rescue can stand in for a log that may still grow.
+
+**Tried again,** on a review's advice: `only_waits_for_etcd` asked whether the peer is silent or gone, and not whether it is failing. This script then passed, and the same two failed.

@@ -64,6 +64,7 @@ So a taker may also go on from the base, with no seal. It first keeps a notice f
 
 **S16. Spare copies.** A peer may write its whole log to files of its own at any time, without a seal. Such a copy needs no other file, and stands in for no holder.
 A reopen lays a whole copy over the folder's end if the copy is of the head's epoch and has a later write than the end. Of several, it takes the one that reaches furthest.
+A sealed peer whose copy has writes above its mark rescues its log (S9) before it gives it to a taker. That is a choice among steps that were safe already. If the copy has all of the log, the rescue's header names the copy's files, which the peer then never deletes.
 
 **S17. Hits.** Another thread may answer a read from the owner's **publication**: blocks by address, a version, and the end of the lease. The owner publishes only while S2 lets it answer,
 only what the disk has at that moment, and only to connections that may read. A commit takes its blocks out and then raises the version, before anything else can show the write.

@@ -93,3 +93,5 @@ pub const MOST_FOLDER_BYTES: usize = 64 << 20;
 
 /// The reserve gets its full size once less than this is free. Each host looks every 10 s, and writes less in that time.
 pub const LOW_ROOM_BYTES: u64 = 4 << 30;
+/// The same for files.
+pub const LOW_INODES: u64 = 32 << 10;

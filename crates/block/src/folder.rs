@@ -141,6 +141,18 @@ pub struct Room {
     pub inodes: Option<Inodes>,
 }
 
+impl Room {
+    /// What to plan with. A mount that reports no size has room until it refuses a write.
+    pub fn usable_bytes(&self) -> u64 {
+        if self.total_bytes == 0 { u64::MAX / 2 } else { self.free_bytes }
+    }
+
+    /// Whether it takes fewer files than this.
+    pub fn lacks_inodes(&self, files: u64) -> bool {
+        self.inodes.is_some_and(|inodes| inodes.free < files)
+    }
+}
+
 /// How many more files the array takes, and how many in all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inodes {

@@ -8,7 +8,7 @@ use super::fence_agent::FenceAgent;
 use super::mailbox::{Event, Mailbox};
 use super::metrics::Stranded;
 use blockpool_array::Array;
-use blockpool_array::LOW_ROOM_BYTES;
+use blockpool_array::{LOW_INODES, LOW_ROOM_BYTES};
 use blockpool_block::{Cell, DiskId, Folder, FolderOp, FolderReply, HostId, Incarnation, Map, SessionId, Set};
 use blockpool_cluster::etcd::{Etcd, EtcdError, Named, Roster};
 use blockpool_disk::{Command, Head, Outcome, Tenure};
@@ -180,7 +180,7 @@ impl Sweeper {
             sleep(PAUSE).await;
             let Ok(FolderReply::Room(room)) = self.array.folder(FolderOp::Room).await else { continue };
             let is_scarce = room.free_bytes < SCARCE_BYTES.min(room.total_bytes / 2);
-            if room.free_bytes < LOW_ROOM_BYTES {
+            if room.usable_bytes() < LOW_ROOM_BYTES || room.lacks_inodes(LOW_INODES) {
                 self.array.grow_reserve().await.ok();
             }
             if !is_scarce {

@@ -84,7 +84,7 @@ pub use rescued::{find_rescue, find_sound_rescue, has_rescue, keep_rescues, take
 pub use salvage::Salvage;
 pub use settings::Settings;
 pub use snapshot::Snapshot;
-pub use spare::{NeedlessSpares, Spare, extend_by_spare, store_extension};
+pub use spare::{NeedlessSpares, Spare, extend_by_spare, rescue_from_spare, store_extension};
 pub use staging::{Reservation, Staged, Stager};
 pub use upkeep::{Chore, Job, Prepared, confirm, confirm_whole_volume, needs_checkpoint};
 pub use usage::{Usage, usage};

@@ -56,6 +56,11 @@ impl Numbers {
         self.next.load(Ordering::Relaxed)
     }
 
+    /// The file that `take` would give last, which no log is long enough for.
+    pub fn last(&self, kind: Kind) -> FileId {
+        FileId { epoch: self.epoch, number: self.all.end - 1, kind }
+    }
+
     pub fn take(&self, kind: Kind) -> Result<FileId> {
         let step = |next| self.all.contains(&next).then(|| next + 1);
         match self.next.fetch_update(Ordering::Relaxed, Ordering::Relaxed, step) {

@@ -36,6 +36,30 @@ impl Spare {
     pub async fn write(&self, io: &impl Io, disk: DiskId, settings: Settings) -> Result<Position> {
         write_log(io, disk, numbers(self.epoch, self.holder, self.serial)?, self.mark, &self.log, settings).await
     }
+
+    /// Its files, once it is given up. Its serial number must not be used again, since a delete may land late.
+    pub fn given_up(&self) -> NeedlessSpares {
+        NeedlessSpares { epoch: self.epoch, holder: self.holder, from: self.serial, below: self.serial + 1 }
+    }
+}
+
+/// Makes a rescue of a whole copy that has all of its peer's sealed log, with a header that names the copy's files (S9).
+///
+/// `holder` is as for [`rescue`](crate::rescue()), which may follow if this fails.
+pub async fn rescue_from_spare(
+    io: &impl Io,
+    disk: DiskId,
+    holder: u8,
+    copy: Position,
+    settings: Settings,
+) -> Result<Position> {
+    let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Logging };
+    let header = Batch::read(files, copy).await?.header;
+    let (Body::Rescue(rescued), [mark]) = (&header.body, &header.trail[..]) else {
+        return Error::refused("that is no spare copy");
+    };
+    let file = Numbers::for_rescue(copy.epoch, holder).last(Kind::Log);
+    write_header(files, file, *mark, 0, rescued.clone(), settings).await
 }
 
 fn numbers(epoch: Epoch, holder: u8, serial: u32) -> Result<Numbers> {
@@ -44,12 +68,13 @@ fn numbers(epoch: Epoch, holder: u8, serial: u32) -> Result<Numbers> {
     Numbers::for_spare(epoch, holder, serial).map_or_else(used_up, Ok)
 }
 
-/// Those of a peer's copies that no reopen would choose, since its later copies or the mark have all their writes.
+/// Those of a peer's copies that no reopen needs: its later copies or the mark have all their writes, or it has given them up.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct NeedlessSpares {
     pub epoch: Epoch,
     pub holder: u8,
-    /// They are all whose serial numbers are below this.
+    /// Their serial numbers are `from..below`.
+    pub from: u32,
     pub below: u32,
 }
 
@@ -59,8 +84,9 @@ impl NeedlessSpares {
         let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Logging };
         let is_needless = |file: FileId| {
             file.epoch == self.epoch
-                && spare_of(file.number)
-                    .is_some_and(|(holder, serial)| holder == u32::from(self.holder) && serial < self.below)
+                && spare_of(file.number).is_some_and(|(holder, serial)| {
+                    holder == u32::from(self.holder) && (self.from..self.below).contains(&serial)
+                })
         };
         let listed = files.list().await?;
         let headers = listed.iter().filter(|file| matches!(file, File::Header(at) if is_needless(FileId::of(*at))));

@@ -218,7 +218,7 @@ impl State {
             FolderOp::Reserve(op) => return self.use_reserve(op),
             FolderOp::Room => {
                 let free_bytes = self.free_bytes();
-                let total_bytes = self.capacity_bytes.unwrap_or(free_bytes + self.used_bytes());
+                let total_bytes = self.capacity_bytes.unwrap_or(free_bytes + self.used_bytes()).max(1);
                 return Ok(FolderReply::Room(Room { free_bytes, total_bytes, inodes: None }));
             }
         }

@@ -11,7 +11,7 @@
 //! written twice or spent needlessly, since no data depends on any.
 
 use super::directory::{Directory, if_present, room_around};
-use crate::LOW_ROOM_BYTES;
+use crate::{LOW_INODES, LOW_ROOM_BYTES};
 use blockpool_block::{FolderReply, Reserve, ReserveOp, Room};
 use rand::seq::SliceRandom;
 use std::collections::BTreeSet;
@@ -37,6 +37,12 @@ struct Tier {
 const SMALL: Tier = Tier { name: "small", file_bytes: 256 << 10, most_files: 16 };
 /// Room for the cleaner's copies of a few segments, or for the logs of a few hosts.
 const LARGE: Tier = Tier { name: "large", file_bytes: 4 << 20, most_files: 63 };
+/// Inodes for the last writes of as many disks. Each needs a new file, unless it has logged since it was opened.
+const EMPTY: Tier = Tier { name: "empty", file_bytes: 0, most_files: 4096 };
+const TIERS: [Tier; 3] = [SMALL, LARGE, EMPTY];
+
+/// With fewer inodes than this, a refusal is for lack of them. Other hosts' spending may just have freed a few.
+const FEW_INODES: u64 = 64;
 
 type Names = BTreeSet<String>;
 
@@ -56,8 +62,8 @@ fn look(array: &Directory) -> io::Result<Reserve> {
     let is_short = |tier: &Tier| names.contains(&tier.marker()) && !tier.missing(&names, room).is_empty();
     Ok(Reserve {
         bytes: held(&SMALL) + held(&LARGE),
-        is_short: is_short(&SMALL) || is_short(&LARGE),
-        is_room_scarce: room.free_bytes < Reserve::SCARCE_BYTES,
+        is_short: TIERS.iter().any(is_short),
+        is_room_scarce: room.usable_bytes() < Reserve::SCARCE_BYTES,
     })
 }
 
@@ -66,7 +72,7 @@ fn has_room(array: &Directory) -> io::Result<bool> {
     let (names, room) = (list(array)?, room_around(array.path())?);
     let kept = [SMALL, LARGE].into_iter().filter(|tier| names.contains(&tier.marker()));
     let spent_bytes: u64 = kept.map(|tier| tier.missing(&names, room).len() as u64 * tier.file_bytes).sum();
-    if room.free_bytes < spent_bytes + Reserve::PROBE_BYTES {
+    if room.usable_bytes() < spent_bytes + Reserve::PROBE_BYTES {
         return Ok(false);
     }
     let probe = format!("{FOLDER}/probe-{}.part", rand::random::<u64>());
@@ -76,17 +82,22 @@ fn has_room(array: &Directory) -> io::Result<bool> {
 /// Makes the files that this array should have by now, and has never had.
 pub(super) fn grow(array: &Directory) -> io::Result<()> {
     fill(array, |tier, names, room| {
-        let is_due = tier.name == SMALL.name || room.free_bytes < LOW_ROOM_BYTES;
         // Batches must not come to wait for room that they had a moment ago.
-        let has_room = room.free_bytes / 2 >= tier.missing(names, room).len() as u64 * tier.file_bytes;
-        names.contains(&tier.marker()) || is_due && has_room
+        let twice_missing = 2 * tier.missing(names, room).len() as u64;
+        let is_due = match tier.name {
+            name if name == EMPTY.name => room.lacks_inodes(LOW_INODES) && !room.lacks_inodes(twice_missing),
+            name => name == SMALL.name || room.usable_bytes() < LOW_ROOM_BYTES,
+        };
+        names.contains(&tier.marker()) || is_due && room.usable_bytes() >= twice_missing * tier.file_bytes
     })
 }
 
-/// Deletes up to so many files, the large ones first. Fails if there are none.
+/// Deletes up to so many files, the large ones first, or the empty ones if only inodes are short. Fails if there are none.
 pub(super) fn spend(array: &Directory, files: usize) -> io::Result<()> {
-    let names = list(array)?;
-    let whole = LARGE.files().chain(SMALL.files()).filter(|file| names.contains(file));
+    let (names, room) = (list(array)?, room_around(array.path())?);
+    let lacks_only_inodes = room.lacks_inodes(FEW_INODES) && room.usable_bytes() >= LARGE.file_bytes;
+    let empty = lacks_only_inodes.then(|| EMPTY.files()).into_iter().flatten();
+    let whole = empty.chain(LARGE.files()).chain(SMALL.files()).filter(|file| names.contains(file));
     let parts = names.iter().filter(|name| name.ends_with(".part")).cloned();
     let paths = whole.chain(parts).map(|name| format!("{FOLDER}/{name}")).chain(FORMER_FILES.map(String::from));
     let mut spent = 0;
@@ -120,10 +131,12 @@ fn list(array: &Directory) -> io::Result<Names> {
 
 fn fill(array: &Directory, is_wanted: impl Fn(&Tier, &Names, Room) -> bool) -> io::Result<()> {
     let (names, room) = (list(array)?, room_around(array.path())?);
-    let tiers = [SMALL, LARGE].into_iter().filter(|tier| is_wanted(tier, &names, room));
+    let tiers = TIERS.into_iter().filter(|tier| is_wanted(tier, &names, room));
     let tiers = Vec::from_iter(tiers.map(|tier| (tier.missing(&names, room), tier)));
     // A part of what has been spent would be taken from whoever is still using it.
-    if tiers.iter().map(|(missing, tier)| missing.len() as u64 * tier.file_bytes).sum::<u64>() > room.free_bytes {
+    if tiers.iter().map(|(missing, tier)| missing.len() as u64 * tier.file_bytes).sum::<u64>() > room.usable_bytes()
+        || tiers.iter().any(|(missing, tier)| tier.name == EMPTY.name && room.lacks_inodes(missing.len() as u64))
+    {
         return Ok(());
     }
     for (mut missing, tier) in tiers {
@@ -150,6 +163,9 @@ fn fill(array: &Directory, is_wanted: impl Fn(&Tier, &Names, Room) -> bool) -> i
 }
 
 fn make(array: &Directory, path: &str, bytes: u64) -> io::Result<()> {
+    if bytes == 0 {
+        return File::create(array.join(path)).map(drop);
+    }
     if array.attributes(path)?.is_some() {
         return Ok(());
     }
@@ -182,7 +198,11 @@ impl Tier {
     /// Those that an array of this size should have, and lacks.
     fn missing(&self, names: &Names, room: Room) -> Vec<String> {
         let beyond_small = (room.total_bytes / ARRAY_SHARE).saturating_sub(SMALL.most_files * SMALL.file_bytes);
-        let wanted = if self.name == SMALL.name { self.most_files } else { beyond_small / self.file_bytes };
+        let wanted = match self.name {
+            name if name == SMALL.name => self.most_files,
+            name if name == LARGE.name => beyond_small / self.file_bytes,
+            _ => room.inodes.map_or(0, |inodes| inodes.total / ARRAY_SHARE),
+        };
         self.files().take(wanted as usize).filter(|file| !names.contains(file)).collect()
     }
 }

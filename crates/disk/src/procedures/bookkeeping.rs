@@ -112,13 +112,16 @@ pub(crate) async fn sweep(disk: Disk, epoch: Epoch) {
                 counted = marks(state)?.newest();
             }
             let is_damaged = state.troubles.is_damaged();
-            let owner = state.serving().filter(|it| it.swept != Some(counted.view.checkpoint()) && !is_damaged)?;
+            let has_leftovers = state.late_renames.needs_sweep() || shown.is_some();
+            let owner = state.serving().filter(|it| it.swept != Some(counted.view.checkpoint()) || has_leftovers);
+            let owner = owner.filter(|_| !is_damaged)?;
             // A guest's start is the array's busiest time, and this can wait for the first checkpoint, or for the close.
             let is_wanted = state.waiters > 0 || shown.is_some();
             let can_wait = owner.is_base_swept && counted.view.checkpoint().epoch() != epoch && !is_wanted;
             Some((if can_wait { state.idle_from(&disk)? } else { Time::default() }, counted.view.clone()))
         });
         let counted = next.await;
+        disk.state().late_renames.begin_sweep();
         let base = base_that_lacks_writes(&disk.state());
         match blockpool_store::delete_unneeded_but_rescues(&Array::of(&disk).spending_reserve(), epoch, &counted, base)
             .await

@@ -10,6 +10,7 @@ use crate::interface::message::{Answer, Message, Page, Question};
 use crate::runtime::signal::race;
 use crate::state::disk::{Disk, State};
 use crate::state::log::{Piece, Unheld};
+use crate::state::mirror::Sealed;
 use blockpool_block::Incarnation;
 use blockpool_store::{Epoch, Position};
 use futures::future::join;
@@ -127,10 +128,19 @@ async fn take_from(disk: &Disk, head: &Head, holder: Incarnation) -> Result<Opti
     found
 }
 
+/// Says whether this host has the log.
+fn seal_for_taker(disk: &Disk, epoch: Epoch) -> bool {
+    let is_held = disk.seal(epoch);
+    if disk.state().sealed.get(&epoch).is_some_and(Sealed::needs_rescue_first) {
+        rescue::begin(disk, epoch);
+    }
+    is_held
+}
+
 async fn take_own(disk: &Disk, epoch: Epoch) -> Option<Inheritance> {
-    disk.seal(epoch).then_some(())?;
-    let lease_ends = |state: &State| state.sealed.get(&epoch).map(|sealed| sealed.leased_until);
-    disk.when_due(|state| Some((lease_ends(state).unwrap_or_default(), ()))).await;
+    seal_for_taker(disk, epoch).then_some(())?;
+    let ready_at = |state: &State| state.sealed.get(&epoch).map(Sealed::ready_at);
+    disk.when_due(|state| Some((ready_at(state).unwrap_or_default(), ()))).await;
     let state = &mut *disk.state();
     let sealed = state.sealed.get_mut(&epoch)?;
     sealed.take_over_at = disk.io.now();
@@ -170,7 +180,7 @@ async fn pull(disk: &Disk, head: &Head, holder: Incarnation) -> Result<Option<In
 
 /// The holder's side of `pull`.
 pub(crate) fn page(disk: &Disk, epoch: Epoch, index: u32, by_fingerprint: bool) -> Answer {
-    let is_held = disk.seal(epoch);
+    let is_held = seal_for_taker(disk, epoch);
     let (state, now) = (&mut *disk.state(), disk.io.now());
     let head = state.head().cloned();
     if !is_held {
@@ -179,7 +189,7 @@ pub(crate) fn page(disk: &Disk, epoch: Epoch, index: u32, by_fingerprint: bool) 
     let is_home_quiet = head.is_some_and(|head| head.epoch == epoch && state.is_home_quiet(disk, head.home_writer));
     let sealed = state.sealed.get_mut(&epoch).expect("it has just been sealed");
     sealed.wait_for_taker(now);
-    if now < sealed.leased_until {
+    if now < sealed.ready_at() {
         return Answer::Working;
     }
     let writes =

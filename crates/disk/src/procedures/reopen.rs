@@ -12,7 +12,7 @@ use crate::state::lease::LEASE_GIVEN;
 use crate::state::mirror::Mirror;
 use blockpool_block::{FileName, FolderOp};
 use blockpool_store::{
-    Change, End, Epoch, Error, Io, Position, Report, Salvage, View, Writer, all_files, check, extend_by_spare,
+    Change, End, Epoch, Error, Io, Position, Purpose, Report, Salvage, View, Writer, all_files, check, extend_by_spare,
     find_end, is_tail_sound, keep_rescues, store_extension, undo_deletes,
 };
 use std::time::Duration;
@@ -35,7 +35,7 @@ pub(crate) async fn survey(disk: &Disk) -> Result<(Prospect, End), CommandError>
     if let Some(known) = known.as_ref().filter(|_| mark > drained) {
         drained = raise(disk, known, mark).await?.drained;
     }
-    let (array, head) = (Patient(Array::of(disk)), read_head(disk).await?);
+    let (array, head) = (Patient(Array::of(disk).spending_reserve()), read_head(disk).await?);
     let (head, witnessed) = match known {
         Some(known) => (head.clone(), known.supersedes(head.epoch).then_some(known)),
         None => {
@@ -116,7 +116,7 @@ fn is_behind(position: Position, lost: Option<Position>, witnessed: Option<&Head
 
 /// Takes the place of step 1. A log that can still be had is better than the folder, and so is tried first.
 pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Result<Inheritance, CommandError> {
-    let array = Array::of(disk);
+    let array = Patient(Array::of(disk).spending_reserve());
     let newest = accepted.witnessed.as_ref().unwrap_or(&accepted.head);
     // Only what has counted is written back (S13), and a mere loss of the holders takes none of that.
     let loses_counted = accepted.witnessed.is_some() || accepted.lost.is_some();
@@ -127,7 +127,7 @@ pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Res
                 Ok(_) if !loses_counted => return Ok(log),
                 // The log has all that the folder has lost.
                 Ok(_) if log.mark <= accepted.position => {
-                    keep(disk, all_files(&array, disk.id()).await?).await?;
+                    keep(disk, &array, all_files(&array, disk.id()).await?).await?;
                     return Ok(log);
                 }
                 Ok(_) | Err(Error::Damaged(_)) => drops_writes = !log.pieces.is_empty(),
@@ -150,9 +150,9 @@ pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Res
     if prospect != *accepted {
         return Err(CommandError::ProspectChanged);
     }
-    keep(disk, given_up).await?;
+    keep(disk, &array, given_up).await?;
     if drops_writes {
-        disk.io.within(RESCUED_WITHIN, keep_log(disk, newest)).await.ok_or(Trouble::Rescuing)??;
+        disk.io.within(RESCUED_WITHIN, keep_log(disk, &array, newest)).await.ok_or(Trouble::Rescuing)??;
     }
     if planted!(ReopenTakesBase) {
         return Ok(Inheritance::of(prospect.head.base));
@@ -164,40 +164,39 @@ pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Res
     };
     let mut end = prospect.position;
     if end.is_spare() {
-        let array = Array::of(disk).spending_reserve();
         end = store_extension(&array, &view, prospect.head.epoch, headless_after(end), disk.config.store).await?;
     }
     // The segment has two copies, so a full or damaged array must not stop the reopen for the third.
     _ = View::finish_header(&Patient(Array::of(disk)), disk.id(), end, disk.config.store).await;
     let mut log = Inheritance::of(end);
     if loses_counted || newest.undoes_strays {
-        let view = View::open(&Salvage(&Patient(array)), &disk.pages, disk.id(), log.mark).await?;
+        let view = View::open(&Salvage(&array), &disk.pages, disk.id(), log.mark).await?;
         let reduced =
             view.without_unchecked().filter(|_| is_behind(log.mark, prospect.lost, prospect.witnessed.as_ref()));
         let same = Change::Grow { size_bytes: view.description().size_bytes };
         let mut writer = Writer::new(reduced.clone().unwrap_or(view), headless_after(end), disk.config.store);
         if reduced.is_some() {
-            writer.change(&Array::of(disk), &same, 0).await?;
+            writer.change(&array, &same, 0).await?;
         }
         log = strays::overwriting_log(disk, writer, loses_counted).await?;
     }
     Ok(log)
 }
 
-async fn keep(disk: &Disk, files: Vec<FileName>) -> Result<(), Trouble> {
+async fn keep(disk: &Disk, array: &impl Io, files: Vec<FileName>) -> Result<(), Trouble> {
     for file in files {
-        disk.io.folder(FolderOp::KeepGivenUp { disk: disk.id(), file }).await?;
+        array.folder(FolderOp::KeepGivenUp { disk: disk.id(), file }, Purpose::Takeover).await?;
     }
     Ok(())
 }
 
 /// Has a holder write out the log that the folder has no mark for, and keeps that among what is given up.
-async fn keep_log(disk: &Disk, head: &Head) -> Result<(), Trouble> {
+async fn keep_log(disk: &Disk, array: &impl Io, head: &Head) -> Result<(), Trouble> {
     let mut backoff = Backoff::default();
     loop {
         let log = inherit(disk, head).await?;
         if log.pieces.is_empty() {
-            return Ok(keep_rescues(&Array::of(disk), disk.id(), head.epoch).await?);
+            return Ok(keep_rescues(array, disk.id(), head.epoch).await?);
         }
         ask_for_rescue(disk, head.epoch, log.source);
         backoff.wait(&disk.io).await;

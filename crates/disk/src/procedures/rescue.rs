@@ -5,7 +5,7 @@ use super::witness::{look, read_head};
 use crate::runtime::io::Backoff;
 use crate::state::disk::Disk;
 use crate::state::log::to_store;
-use crate::state::mirror::Rescue;
+use crate::state::mirror::{Rescue, SpareCopy};
 use blockpool_store::{Epoch, INTERIM_HOLDER, Position};
 
 /// Seals the log, if the host has it. The task ends with the log.
@@ -24,20 +24,24 @@ pub(crate) fn begin(disk: &Disk, epoch: Epoch) {
 async fn write(disk: Disk, epoch: Epoch) {
     // S5.
     disk.when_due(|state| Some((state.sealed.get(&epoch)?.leased_until, ()))).await;
-    let Some((rank, mark, since, log)) = disk.state().sealed.get(&epoch).map(|sealed| {
+    let Some((rank, mark, since, spare, log)) = disk.state().sealed.get(&epoch).map(|sealed| {
         let entries = sealed.pieces.iter().flat_map(|piece| piece.entries());
         let mut log = to_store(0, entries.map(|(range, block)| (range.clone(), block)));
         if planted!(RescueLacksWrites) {
             log = blockpool_store::Cut::new(0);
         }
-        (sealed.rank, sealed.mark, sealed.oldest_write, log)
+        (sealed.rank, sealed.mark, sealed.oldest_write, sealed.spare, log)
     }) else {
         return;
     };
     let holder = if is_stopping(&disk) { rank } else { INTERIM_HOLDER + rank };
     let (array, mut backoff) = (Array::for_writes_since(&disk, since).spending_reserve(), Backoff::default());
     let _urgent = disk.batch_under_way(since);
+    let from_spare = Box::pin(write_from_spare(&disk, &array, holder, mark, spare)).await;
     let position = loop {
+        if let Some(position) = from_spare {
+            break position;
+        }
         let rescued = async {
             let position =
                 blockpool_store::rescue(&array, disk.id(), epoch, holder, mark, &log, disk.config.store).await?;
@@ -66,6 +70,20 @@ async fn write(disk: Disk, epoch: Epoch) {
             (sealed.mark, sealed.pieces, sealed.rescue) = (position, Vec::new(), rescue);
         }
     });
+}
+
+/// One header does for a log that a spare copy has whole. An old folder needs files that can be kept beside it.
+async fn write_from_spare(
+    disk: &Disk,
+    array: &Array<'_>,
+    holder: u8,
+    mark: Position,
+    spare: SpareCopy,
+) -> Option<Position> {
+    // A stopping host's rescue may wait long for its taker, and is better off as a second copy.
+    let (SpareCopy::OfAll(copy), INTERIM_HOLDER..) = (spare, holder) else { return None };
+    let position = blockpool_store::rescue_from_spare(array, disk.id(), holder, copy, disk.config.store).await.ok()?;
+    (!is_folder_old(disk, copy.epoch(), mark).await).then_some(position)
 }
 
 fn is_stopping(disk: &Disk) -> bool {

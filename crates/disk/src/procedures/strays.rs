@@ -62,6 +62,10 @@ pub(crate) async fn overwriting_log(disk: &Disk, writer: Writer, keeps: bool) ->
     log.finish().await
 }
 
+fn for_copies(disk: &Disk) -> Array<'_> {
+    Array::of(disk).spending_most_of_reserve()
+}
+
 struct Stray {
     address: BlockAddr,
     wanted: Block,
@@ -83,7 +87,7 @@ impl Kept<'_> {
         for run in found.chunk_by(|one, next| one.0 + 1 == next.0) {
             let (file, offset) = (self.file().await?, run[0].0 * BLOCK_BYTES as u64);
             let payload = run.iter().map(|(_, block)| Payload::Block(block.clone())).collect();
-            self.disk.io.folder(FolderOp::Write { folder, file, offset, payload }).await?;
+            for_copies(self.disk).folder(FolderOp::Write { folder, file, offset, payload }, Purpose::Takeover).await?;
         }
         Ok(())
     }
@@ -93,7 +97,8 @@ impl Kept<'_> {
             return Ok(file.clone());
         }
         let file = FileName::from(format!("volume-{:016x}.raw", self.disk.io.random()));
-        self.disk.io.folder(FolderOp::Create { folder: self.folder(), file: file.clone() }).await?;
+        let create = FolderOp::Create { folder: self.folder(), file: file.clone() };
+        for_copies(self.disk).folder(create, Purpose::Takeover).await?;
         Ok(self.file.insert(file).clone())
     }
 
@@ -189,7 +194,7 @@ impl Overwrites<'_> {
     }
 
     async fn append(&mut self, cut: &Cut) -> Result<(), CommandError> {
-        Ok(self.writer.append_with(&Array::of(self.disk), cut, Codec::Raw).await.map(drop)?)
+        Ok(self.writer.append_with(&for_copies(self.disk), cut, Codec::Raw).await.map(drop)?)
     }
 
     async fn finish(mut self) -> Result<Inheritance, CommandError> {

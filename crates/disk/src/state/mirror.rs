@@ -12,6 +12,8 @@ use std::time::Duration;
 const PATIENCE: Duration = Duration::from_millis(1000);
 /// Each holder waits this much longer than the one before it, so that they don't all try at once.
 const TURN: Duration = Duration::from_millis(400);
+/// A rescue that takes longer, as on a full array, no longer holds up the disk's takeover.
+const RESCUE_FIRST_FOR: Duration = Duration::from_secs(5);
 
 pub(crate) struct Mirror {
     id: LogId,
@@ -20,6 +22,8 @@ pub(crate) struct Mirror {
     rank: u8,
     term: u64,
     mark: Position,
+    /// The last piece that the mark has.
+    logged_through: u64,
     /// It holds every piece up to this one, and no other.
     through: u64,
     pub log: Log,
@@ -36,6 +40,8 @@ pub(crate) struct Mirror {
 
 /// The newest spare copy that is on the array.
 struct Spared {
+    position: Position,
+    mark: Position,
     through: u64,
     begun_at: Time,
 }
@@ -50,6 +56,7 @@ impl Mirror {
             rank,
             term,
             mark,
+            logged_through: 0,
             through: 0,
             log,
             has_new_write: false,
@@ -98,7 +105,7 @@ impl Mirror {
             through = self.through;
         }
         if position > self.mark && through <= self.through {
-            self.mark = position;
+            (self.mark, self.logged_through) = (position, through);
             self.log.forget(through);
             if self.begun_through.take_if(|begun| *begun <= through).is_some() {
                 self.drop_spares_below(self.spares);
@@ -128,13 +135,14 @@ impl Mirror {
         self.begun_through.is_some()
     }
 
-    pub fn end_spare(&mut self, spare: &Spare, begun_at: Time) {
-        self.spared = Some(Spared { through: spare.log.sequence, begun_at });
+    pub fn end_spare(&mut self, spare: &Spare, position: Position, begun_at: Time) {
+        self.spared = Some(Spared { position, mark: spare.mark, through: spare.log.sequence, begun_at });
         self.drop_spares_below(if self.needs_spare() { spare.serial } else { self.spares });
     }
 
     fn drop_spares_below(&mut self, below: u32) {
-        self.needless = (below > 0).then_some(NeedlessSpares { epoch: self.id.epoch, holder: self.rank, below });
+        self.needless =
+            (below > 0).then_some(NeedlessSpares { epoch: self.id.epoch, holder: self.rank, from: 0, below });
     }
 
     pub fn seal(self, shared: &Shared) -> Sealed {
@@ -143,9 +151,19 @@ impl Mirror {
             leased_until = Time::default();
         }
         let since = self.log.oldest().map(|cut| cut.since);
+        let spare = match self.spared {
+            Some(it) if it.through == self.through && it.mark == self.mark => SpareCopy::OfAll(it.position),
+            Some(it) if it.through > self.logged_through => SpareCopy::OfSome,
+            _ => SpareCopy::None,
+        };
         let pieces = self.log.into_pieces(shared.memory.piece_writes, shared.memory.cut_writes);
         let has_new_write = self.has_new_write;
-        Sealed { leased_until, has_new_write, ..Sealed::new(shared.io.now(), self.rank, self.mark, pieces, since) }
+        Sealed {
+            leased_until,
+            has_new_write,
+            spare,
+            ..Sealed::new(shared.io.now(), self.rank, self.mark, pieces, since)
+        }
     }
 }
 
@@ -164,8 +182,17 @@ pub(crate) struct Sealed {
     /// If the head is still the same then, this holder takes over.
     pub take_over_at: Time,
     pub rescue: Rescue,
+    pub spare: SpareCopy,
     /// It is a stopping owner's, whose N + 1 peers have been told.
     pub is_handed_over: bool,
+}
+
+/// What a sealed peer's spare copy has of the writes above its mark (S16).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SpareCopy {
+    None,
+    OfSome,
+    OfAll(Position),
 }
 
 pub(crate) enum Rescue {
@@ -195,10 +222,24 @@ impl Sealed {
             sealed_at: now,
             take_over_at: now,
             rescue,
+            spare: SpareCopy::None,
             is_handed_over: false,
         };
         sealed.wait_for_taker(now);
         sealed
+    }
+
+    /// A new epoch would void the spare copy, so that has to become a rescue first (S16).
+    pub fn needs_rescue_first(&self) -> bool {
+        self.spare != SpareCopy::None && !self.pieces.is_empty()
+    }
+
+    /// When a taker may have the log.
+    pub fn ready_at(&self) -> Time {
+        match self.needs_rescue_first() {
+            true => self.leased_until.max(self.sealed_at + RESCUE_FIRST_FOR),
+            false => self.leased_until,
+        }
     }
 
     pub fn wait_for_taker(&mut self, now: Time) {

@@ -6,6 +6,7 @@ pub(crate) mod connection;
 pub(crate) mod disk;
 mod doubts;
 mod invariants;
+pub(crate) mod late_renames;
 pub(crate) mod lease;
 pub(crate) mod link;
 pub(crate) mod loads;

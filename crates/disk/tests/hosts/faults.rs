@@ -47,6 +47,8 @@ pub struct Access {
     /// A write to a folder ends with one. If only that fails, the bytes are there and not durable.
     pub is_flush: bool,
     pub changes_folder: bool,
+    pub is_reserve: bool,
+    pub is_rename: bool,
 }
 
 pub struct Failure(pub ArrayError);
@@ -86,6 +88,8 @@ impl Call {
             is_home: matches!(self, Call::Home(_)),
             is_write: matches!(self, Call::Folder(FolderOp::Write { .. }) | Call::Home(Write { .. } | Discard { .. })),
             changes_folder: matches!(self, Call::Folder(op) if !op.only_looks()),
+            is_reserve: matches!(self, Call::Folder(FolderOp::Reserve(_))),
+            is_rename: matches!(self, Call::Folder(FolderOp::Rename { .. })),
             is_flush: matches!(
                 self,
                 Call::Folder(FolderOp::Write { .. } | FolderOp::Flush { .. }) | Call::Home(Flush { .. })

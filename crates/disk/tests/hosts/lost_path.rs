@@ -511,3 +511,39 @@ fn a_lone_disk_logs_in_time_when_its_path_turns_slow_at_once_and_uses_that_path_
     }
     assert!(errands > 0 && rig.errands == errands, "{errands} errands became {}", rig.errands);
 }
+
+#[test]
+fn a_peer_that_is_leaving_or_has_lost_etcd_still_helps() {
+    for is_leaving in [false, true] {
+        let (mut rig, disk, guest) = with_guest(Rig::of(2));
+        rig.fail(io_error(), |it| it.host == 0);
+        if is_leaving {
+            // With etcd the owner would let it go.
+            rig.faults.etcd_calls_left = Some(0);
+            rig.leave(1);
+        } else {
+            rig.faults.without_etcd.push(1);
+            rig.set_members([0]);
+        }
+        rig.run(40);
+        assert_logs_in_time(&mut rig, disk, guest, 1..10);
+    }
+}
+
+#[test]
+fn a_sweep_deletes_no_name_that_a_stuck_rename_could_make_again() {
+    let (mut rig, disk, guest) = with_guest(Rig::of(3));
+    rig.hang(|it| it.host == 0 && it.is_rename);
+    let doomed = |rig: &Rig| rig.array.files(Folder::Disk(disk)).iter().filter(|file| file.contains('_')).count();
+    for _ in 0..4 {
+        rig.write(guest, 0, 1024);
+        rig.run(6);
+    }
+    rig.begin(0, disk, Command::MakeRoom);
+    rig.run(10);
+    let stuck = rig.faults.hung.len();
+    assert!(stuck > 0 && doomed(&rig) == stuck, "{stuck} renames are stuck");
+    rig.mend_array();
+    rig.run(10);
+    assert_eq!(doomed(&rig), 0);
+}

@@ -120,3 +120,36 @@ fn spare_copies_take_room_only_until_the_owner_has_logged_their_writes() {
     rig.run(10);
     assert_eq!(spares(&rig), 0);
 }
+
+#[test]
+fn writes_of_a_spare_copy_outlive_a_power_cut_at_any_moment_of_a_takeover() {
+    for (is_taken_by_third, writes_again) in [(false, false), (true, false), (false, true)] {
+        let (mut rig, disk, client) = without_etcd();
+        rig.write(client, 2, 254);
+        rig.cut_off([0]);
+        rig.run(20);
+        let (epoch, used, third) = (rig.head(disk).epoch, rig.array.used_bytes(), 3 - rig.peer(disk));
+        if writes_again {
+            // The copy then lacks a write.
+            rig.hang(|it| it.host == 0);
+            rig.cut_off([]);
+            rig.write(client, 256, 1);
+        }
+        rig.faults.etcd_calls_left = None;
+        if is_taken_by_third {
+            rig.hosts[0] = None;
+            rig.start(third, disk);
+        } else {
+            rig.kill(0);
+        }
+        let (end, mut checked) = (rig.now + std::time::Duration::from_secs(10), 0);
+        while rig.now < end {
+            rig.step();
+            if std::mem::replace(&mut checked, rig.array_calls) != rig.array_calls {
+                assert!(rig.outlives_power_cut_and_reopen(disk, 256));
+            }
+        }
+        assert_ne!(rig.head(disk).epoch, epoch);
+        assert!(writes_again || rig.array.used_bytes() < used + (512 << 10), "the blocks were written again");
+    }
+}

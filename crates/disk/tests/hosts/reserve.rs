@@ -210,3 +210,47 @@ fn disks_that_are_all_asked_for_room_dont_take_it_from_each_other() {
         clients.iter().for_each(|client| rig.assert_written(*client, 0, 2 * MIB_BLOCKS));
     }
 }
+
+#[test]
+fn a_reserve_that_hangs_holds_up_no_batch() {
+    let mut rig = Rig::of(3);
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    rig.hang(|it| it.is_reserve);
+    for block in 0..10 {
+        rig.write(client, block, 1);
+        rig.run(7);
+        assert_eq!(rig.unlogged_blocks(0, disk), 0);
+    }
+    assert!(rig.faults.hung.len() <= 3, "more than one look is under way");
+}
+
+#[test]
+fn spare_copies_leave_trims_the_reserve_that_they_need() {
+    // The reserve has 16 MiB. The last copies each seem to fit.
+    for backlogs_mib in [&[24][..], &[15], &[8, 8, 8]] {
+        let mut rig = Rig::of(3);
+        let other = rig.create();
+        let neighbour = rig.attach(1, other);
+        rig.write(neighbour, 0, 80 * MIB_BLOCKS);
+        rig.command(1, other, Command::Drain).unwrap();
+        let disks = Vec::from_iter(backlogs_mib.iter().map(|_| rig.create()));
+        let clients = Vec::from_iter(disks.iter().map(|disk| rig.attach(0, *disk)));
+        rig.array.set_capacity(Some(rig.array.used_bytes()));
+        clients.iter().zip(backlogs_mib).for_each(|(client, mib)| _ = rig.write(*client, 0, mib * MIB_BLOCKS));
+        rig.run(9);
+        rig.faults.etcd_calls_left = Some(0);
+        rig.cut_off([0]);
+        rig.run(2);
+        rig.cut_off([]);
+        rig.run(5);
+        rig.faults.etcd_calls_left = None;
+        assert_ne!(reserve(&rig, ReserveOp::Look).bytes, 0, "{backlogs_mib:?}");
+        rig.ask(neighbour, Request::Zero { offset: 0, length: 80 << 20 });
+        rig.run(10);
+        // As its daemon does on a full array.
+        rig.begin(1, other, Command::MakeRoom);
+        rig.run(50);
+        assert!(disks.iter().all(|disk| rig.unlogged_blocks(0, *disk) == 0), "{backlogs_mib:?}");
+    }
+}

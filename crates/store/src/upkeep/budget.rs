@@ -103,7 +103,7 @@ impl Budget {
 
 async fn free_blocks(files: Files<'_, impl Io>) -> Option<u64> {
     let Ok(FolderReply::Room(room)) = files.io.folder(FolderOp::Room, files.purpose).await else { return None };
-    Some(room.free_bytes / BLOCK_BYTES as u64)
+    Some(room.usable_bytes() / BLOCK_BYTES as u64)
 }
 
 /// The segment's live blocks for which the volume is known to have no room yet. A LUN or a thick file has none.

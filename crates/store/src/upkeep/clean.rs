@@ -148,7 +148,7 @@ async fn keep_those_that_fit<I: Io>(
     if !victims.is_empty()
         && let Ok(FolderReply::Room(room)) = output.files.io.folder(FolderOp::Room, output.files.purpose).await
     {
-        let mut left = room.free_bytes.saturating_sub(LEAST_ROOM_FOR_COMMIT) / 2;
+        let mut left = room.usable_bytes().saturating_sub(LEAST_ROOM_FOR_COMMIT) / 2;
         victims.retain(|victim| left.checked_sub(live_in(victim)).inspect(|rest| left = *rest).is_some());
     }
 }

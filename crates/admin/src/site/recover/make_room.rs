@@ -33,7 +33,7 @@ pub(super) const ADVICE: &str = "the array is full; give it more space, or delet
 pub(super) async fn full_array(config: &ArrayConfig) -> Option<Array> {
     let array = Array::new(config, Some(Array::new(config, None).read_marker().await.ok()??));
     let room = array.folder(FolderOp::Room).await;
-    matches!(room, Ok(FolderReply::Room(room)) if room.free_bytes < ENOUGH_BYTES).then_some(array)
+    matches!(room, Ok(FolderReply::Room(room)) if room.usable_bytes() < ENOUGH_BYTES).then_some(array)
 }
 
 pub async fn delete_to_make_room(config: &Config, names: &[String], force: Force) -> Result<()> {
