@@ -98,6 +98,7 @@ pub async fn upgrade(config: &Config, lost_etcd: LostEtcd, bars: Bars) -> Result
         if let Some(etcd) = etcd {
             etcd.finish(if has_cluster { &converted } else { &[] }).await?;
         }
+        super::floor::skip_first_floor(config, marker.cluster(), has_cluster).await;
         anyhow::Ok(if has_cluster { "Start the daemons." } else { "Run `blockpool recover` with an empty etcd." })
     };
     let next = rest.await.context("the upgrade is unfinished, and must be run again")?;

@@ -1,6 +1,7 @@
 //! The upgrade from 0.3.0 or its preview. All that they have stored is read as it is, so this only locks their programs out
 //! of etcd and the array. They would take a new head for damage.
 
+use super::floor::skip_first_floor;
 use super::released::note_released_volumes;
 use super::survey::{LostEtcd, MEMBERS_END_WITHIN, ensure_daemons_have_stopped};
 use crate::{Operator, notice};
@@ -38,6 +39,7 @@ pub(super) async fn upgrade(config: &Config, folder: &Path, marker: &MarkerFile,
     let unfinished = "the upgrade is unfinished, and must be run again";
     etcd.note_old_contents().await.context(unfinished)?;
     raise_marker(config, folder, marker).await.context(unfinished)?;
+    skip_first_floor(config, cluster, true).await;
     notice("The site is upgraded. Start the daemons.");
     if config.etcd.managed.is_some() {
         notice(
@@ -54,6 +56,7 @@ pub(super) async fn upgrade_array_alone(config: &Config, folder: &Path, marker: 
     }
     ensure_daemons_have_stopped(folder, marker.cluster())?;
     raise_marker(config, folder, marker).await?;
+    skip_first_floor(config, marker.cluster(), false).await;
     notice(&format!("The array is upgraded. {next}"));
     Ok(())
 }

@@ -2,8 +2,11 @@
 
 use crate::{Operator, notice, on_array, some_of};
 use anyhow::{Context, Result, ensure};
+use blockpool_array::Array;
 use blockpool_array::notices::Notices;
+use blockpool_block::ClusterId;
 use blockpool_cluster::etcd::{HostEntry, check_floor};
+use blockpool_config::Config;
 use blockpool_host::Release;
 
 /// What the array says, for a site that has lost its etcd. It fails if this program is too old or too new for that.
@@ -19,6 +22,20 @@ pub async fn keep_own_floor(notices: &Notices) -> Result<()> {
         notices.keep_floor(Release::OWN.level).await?;
     }
     Ok(())
+}
+
+/// Ends an upgrade from 0.3.0 or earlier, whose programs are locked out by now. No host can go back, so the site needn't
+/// stay at the first floor. It does if this fails, as on a full array, and loses nothing by that.
+pub(super) async fn skip_first_floor(config: &Config, cluster: ClusterId, has_etcd: bool) {
+    let skip = async {
+        match has_etcd {
+            true => Operator::connect(config).await?.store_floor(Release::FIRST_LEVEL).await,
+            false => keep_own_floor(&Notices::new(Array::new(&config.array, Some(cluster)), cluster)).await,
+        }
+    };
+    if let Err(why) = skip.await {
+        notice(&format!("Once the daemons run, repeat this command to raise the floor, which has failed: {why:#}"));
+    }
 }
 
 impl Operator {
@@ -39,11 +56,15 @@ impl Operator {
              for one that is gone for good",
             some_of(&unlisted)
         );
-        self.copy_all_saves_to_array().await?;
-        keep_own_floor(&self.notices).await.context("can't note the floor on the array; check the mount")?;
-        ensure_none_is_behind(&self.etcd.raise_floor().await?)?;
+        self.store_floor(0).await?;
         notice(&format!("The site's floor is level {level} now, and no host can go back below that."));
         Ok(())
+    }
+
+    async fn store_floor(&self, counted_from: u32) -> Result<()> {
+        self.copy_all_saves_to_array().await?;
+        keep_own_floor(&self.notices).await.context("can't note the floor on the array; check the mount")?;
+        ensure_none_is_behind(&self.etcd.raise_floor(counted_from).await?)
     }
 }
 

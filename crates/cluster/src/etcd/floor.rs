@@ -72,7 +72,8 @@ impl Etcd {
     }
 
     /// Raises the floor to this program's level, unless some hosts are below that. It gives those.
-    pub async fn raise_floor(&self) -> Result<Vec<HostEntry>, EtcdError> {
+    /// Hosts below `counted_from` are passed over.
+    pub async fn raise_floor(&self, counted_from: u32) -> Result<Vec<HostEntry>, EtcdError> {
         loop {
             let outcome = self.read(vec![get(keys::CLUSTER), get_all(keys::HOSTS)]).await?;
             let stored = outcome.first(0).ok_or(EtcdError::Empty)?;
@@ -81,7 +82,7 @@ impl Etcd {
                 return Ok(Vec::new());
             }
             let mut behind = outcome.all(1).iter().map(decode).collect::<Result<Vec<HostEntry>, _>>()?;
-            behind.retain(|host| host.is_below(Release::OWN.level));
+            behind.retain(|host| host.is_below(Release::OWN.level) && host.release.level >= counted_from);
             let same_hosts = Compare::mod_revision(keys::HOSTS, CompareOp::Less, outcome.revision + 1).with_prefix();
             let when = vec![same_hosts, unchanged(keys::CLUSTER, stored.mod_revision())];
             if !behind.is_empty()
