@@ -26,7 +26,7 @@ It needs shared memory and leaves out QEMU's block layer, so NBD stays the defau
 - **No `vhost-user-backend`.** It has threads for each device. The `vhost` crate's own handler waits for the rest of a message, can't put off the reply that stops a ring, and can't announce a new size. So only its types are used, with `virtio-queue` and `vm-memory`.
 - **A socket for each export, whose file is its only record.** The protocol has no names. QEMU could listen instead, but a daemon that starts would still have to find those sockets.
 - **Only attachments and pinned names get one,** since QEMU connects again unasked, and has no way to say goodbye.
-- **A growth hangs up.** The new connection passes the same checks of the size as any other, and then asks QEMU to read the configuration again. That also covers a growth while the daemon is down. It holds the guest's requests for a second.
+- **A growth hangs up.** The new connection passes the same checks of the size as any other, and then asks QEMU to read the configuration again. That also covers a growth while the daemon is down. It holds the guest's requests for a second. [That was undone](bugs/growth-of-paused-vm-hangs-it-later.md).
 
 ## Which requests are open after a crash
 
@@ -98,7 +98,7 @@ After a later restart that QEMU starts no ring until the VM is paused and resume
 - Only tmpfs and hugetlbfs are mapped, since a page of any other file could hold up every guest.
 - The daemon locks its memory, and shrinks its cache if it outgrows its limit. Both had to leave the guests' pages out.
 - The daemon may be the last to unmap an ended guest's memory, and then has to free it. A thread does that.
-- With `CONFIGURE_MEM_SLOTS`, a front end replaces a region by removing it and adding others, while the guest runs. So a removed one stays until the next message of another kind.
+- With `CONFIGURE_MEM_SLOTS`, a front end replaces a region by removing it and adding others, while the guest runs. So a removed one stays until the next message of another kind. [That was undone](bugs/libblkio-client-is-dropped-after-128-buffers.md).
 
 ## What it gains
 

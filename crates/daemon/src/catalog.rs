@@ -119,7 +119,7 @@ impl Catalog {
         let catalog = self.clone();
         tokio::spawn(timeout(WAIT_FOR_NEWS, async move {
             if catalog.with_true_size(&record).await.is_some_and(|true_one| true_one != record) {
-                while !catalog.try_to_mend_size(&record).await.unwrap_or(false) {
+                while !catalog.try_to_mend_size(record.id, &record.name).await.unwrap_or(false) {
                     sleep(RETRY_PAUSE).await;
                 }
             }
@@ -127,10 +127,10 @@ impl Catalog {
     }
 
     /// The disk is looked at after its record is read, so no command's later size is overwritten (D15).
-    async fn try_to_mend_size(&self, DiskRecord { id, name, .. }: &DiskRecord) -> Result<bool, EtcdError> {
+    pub async fn try_to_mend_size(&self, id: DiskId, name: &str) -> Result<bool, EtcdError> {
         let Some(stored) = self.etcd.name(name).await? else { return Ok(true) };
         let record = match &stored.named {
-            Named::Disk(record) if record.id == *id => record,
+            Named::Disk(record) if record.id == id => record,
             _ => return Ok(true),
         };
         let Some(mended) = self.with_true_size(record).await else { return Ok(false) };

@@ -13,6 +13,7 @@ use super::mailbox::{Event, Mailbox};
 use super::migrations::Migrations;
 use super::opened::Opened;
 use super::users::{LocalClient, Note, Route, Stage, Users};
+use super::vhost_clients::{Writer, finder_of_private_mappings, keep_answering};
 use super::vhost_sockets::{self, VhostSockets};
 use super::waiting_room::Asker;
 use super::wire::Accepted;
@@ -41,6 +42,8 @@ use tokio_rustls::TlsStream;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
 const NOTED_WITHIN: Duration = Duration::from_secs(10);
+/// Most look-ups end sooner, and a front end that is refused then gets no answer at all.
+const ANSWER_FRONT_END_WITHIN: Duration = Duration::from_millis(100);
 const PORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
@@ -139,9 +142,7 @@ impl Handshakes {
             }
             Question::Disk(disk, command) => self.command(disk, *command).await.map(Box::new).map(Answer::Disk),
             Question::Expect(disk) => {
-                for token in self.vhost_sockets.outgrown(&disk) {
-                    self.mailbox.ask(|operator| Event::HangUp(token, operator)).await;
-                }
+                self.vhost_sockets.note_record(&disk);
                 self.catalog.expect(*disk);
                 Some(Answer::Noted)
             }
@@ -249,20 +250,48 @@ impl Handshakes {
         self.greet_client(socket, heard).await
     }
 
-    /// Its socket names the export, and the front end's first question waits until that has been found.
+    /// Its socket names the export. A new front end waits until that has been found. One that comes back has a guest that
+    /// runs, so it is answered meanwhile, and only the disk's requests wait.
     async fn greet_vhost_client(mut self, export: String, socket: UnixStream, heard: Heard) -> io::Result<()> {
+        let (process, sockets) = (LocalClient::opposite(&socket)?, self.vhost_sockets.clone());
         self.catalog.via = Transport::Unix;
-        (self.socket, self.process) = (Some(socket.as_raw_fd()), Some(LocalClient::opposite(&socket)?));
+        (self.socket, self.process) = (Some(socket.as_raw_fd()), Some(process));
         self.heard = heard;
         self.heard.note();
-        self.vhost_sockets.await_departed_clients(&export).await;
-        let (info, opened) = self.open(&export).await.map_err(io::Error::other)?;
-        let (socket, size_bytes) = (Arc::new(socket.into_std()?), info.size_bytes);
-        self.vhost_sockets.note_client(&export, &socket, opened.access.token(), size_bytes);
-        let disk = Disk { size_bytes, read_only: info.read_only, serial: opened.name.to_string() };
-        let device = Device::new(socket, disk, Box::new(vhost_sockets::start_standby))?;
+        sockets.await_departed_clients(&export).await;
+        let (socket, was_reader) = (Arc::new(socket.into_std()?), self.users.was_reader(process, &export));
+        let mut look_up = Box::pin(self.open(&export));
+        let early = match was_reader {
+            Some(_) => tokio::time::timeout(ANSWER_FRONT_END_WITHIN, &mut look_up).await.ok(),
+            None => Some((&mut look_up).await),
+        };
+        let early = early.transpose().map_err(io::Error::other)?;
+        let read_only = early.as_ref().map_or(was_reader == Some(true), |(info, _)| info.read_only);
+        let name = vhost_sockets::name_in(&export);
+        let disk = Disk { name: name.into(), size_bytes: None, read_only, serial: name.into() };
+        let finder = process.process.map(finder_of_private_mappings);
+        let mut device = Box::new(Device::new(socket.clone(), disk, Box::new(vhost_sockets::start_standby), finder)?);
+        let may_have_grown = sockets.note_client(&export, &socket, process, device.messenger());
+        drop(socket);
+        let (info, opened) = match early {
+            Some(found) => found,
+            None => tokio::select! {
+                found = &mut look_up => found.map_err(io::Error::other)?,
+                Err(error) = keep_answering(&mut device) => return Err(error),
+            },
+        };
+        drop(look_up);
+        if info.read_only != read_only {
+            return Err(io::Error::other("its name has come to mean another kind of export"));
+        }
+        device.messenger().raise_size(info.size_bytes);
+        if let (Some(disk), Some(token)) = (opened.disk(), opened.access.token()) {
+            let (name, size_bytes, device) = (opened.name.clone(), info.size_bytes, device.messenger());
+            let writer = Writer { disk, name, token, size_bytes, device, may_have_grown };
+            self.background.spawn(writer.follow_size(self.mailbox.clone(), self.catalog.clone()));
+        }
         let client = Negotiated { export: opened, info, style: ReplyStyle::Simple, contexts: Vec::new() };
-        self.pass_to_driver(Accepted::Vhost(Box::new(device)), client);
+        self.pass_to_driver(Accepted::Vhost(device), client);
         Ok(())
     }
 

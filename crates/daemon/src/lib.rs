@@ -53,6 +53,7 @@ mod sweeper;
 #[cfg(test)]
 mod testing;
 mod users;
+mod vhost_clients;
 mod vhost_sockets;
 mod waiting_room;
 mod wire;
@@ -123,10 +124,12 @@ pub fn run_standby() -> anyhow::Result<()> {
 
 /// `BLOCKPOOL_LOG` takes a level, or a list such as `info,blockpool_disk=debug`.
 fn start_logging() -> anyhow::Result<LastLines> {
-    let filter = match std::env::var("BLOCKPOOL_LOG") {
+    let filter: Targets = match std::env::var("BLOCKPOOL_LOG") {
         Ok(text) => text.parse().context("BLOCKPOOL_LOG must be a level, such as debug")?,
         Err(_) => Targets::new().with_default(LevelFilter::INFO),
     };
+    // A guest could make this crate log without limit. Its errors also come back as values.
+    let filter = filter.with_target("virtio_queue", LevelFilter::OFF);
     let writer = LogWriter::start(std::io::stderr())?;
     let lines = tracing_subscriber::fmt::layer().with_writer(writer.clone()).with_ansi(std::io::stderr().is_terminal());
     tracing_subscriber::registry().with(lines.log_internal_errors(false)).with(filter).try_init()?;

@@ -5,10 +5,12 @@
 
 use super::access::{self, Transport};
 use super::listeners::listen_unix;
-use blockpool_block::{DiskRecord, HostId, Map, Token};
+use super::users::LocalClient;
+use blockpool_block::{DiskRecord, HostId, Map};
 use blockpool_cluster::etcd::{Etcd, EtcdError, Named};
 use blockpool_cluster::socket::has_hung_up;
 use blockpool_cluster::vhost_paths::{export_at, folder_beside, socket_of};
+use blockpool_vhost::{Messenger, SERIAL_BYTES};
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
@@ -19,7 +21,7 @@ use std::time::Duration;
 use std::{fs, io};
 use tokio::net::UnixListener;
 use tokio::net::unix::SocketAddr;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 
 /// As many as a host takes connections.
@@ -51,8 +53,9 @@ struct Offer {
 struct Client {
     /// Only its device keeps it open.
     socket: Weak<UnixStream>,
-    token: Option<Token>,
-    size_bytes: u64,
+    process: LocalClient,
+    device: Messenger,
+    may_have_grown: Arc<Notify>,
 }
 
 impl VhostSockets {
@@ -90,19 +93,34 @@ impl VhostSockets {
         }
     }
 
-    pub fn note_client(&self, export: &str, socket: &Arc<UnixStream>, token: Option<Token>, size_bytes: u64) {
-        if let Some(Offer { clients, .. }) = self.offers().get_mut(export) {
+    /// The result is notified when a command has changed the disk's record.
+    pub fn note_client(
+        &self,
+        export: &str,
+        socket: &Arc<UnixStream>,
+        process: LocalClient,
+        device: Messenger,
+    ) -> Arc<Notify> {
+        let (mut offers, may_have_grown) = (self.offers(), Arc::<Notify>::default());
+        if let Some(Offer { clients, .. }) = offers.get_mut(export) {
             clients.retain(Client::is_connected);
-            clients.push(Client { socket: Arc::downgrade(socket), token, size_bytes });
+            clients.push(Client {
+                socket: Arc::downgrade(socket),
+                process,
+                device,
+                may_have_grown: may_have_grown.clone(),
+            });
         }
+        if process != LocalClient::default() {
+            separate_serials(&offers, process, name_in(export));
+        }
+        may_have_grown
     }
 
-    /// The tokens of the writers that were told a smaller size. Their guests learn the new one when they come back.
-    pub fn outgrown(&self, disk: &DiskRecord) -> Vec<Token> {
+    pub fn note_record(&self, disk: &DiskRecord) {
         let offers = self.offers();
-        let own = offers.iter().filter(|(export, _)| export.split('@').next() == Some(&disk.name));
-        let clients = own.flat_map(|(_, offer)| &offer.clients);
-        clients.filter(|it| it.is_connected() && it.size_bytes < disk.size_bytes).filter_map(|it| it.token).collect()
+        let own = offers.iter().filter(|(export, _)| name_in(export) == &*disk.name);
+        own.flat_map(|(_, offer)| &offer.clients).for_each(|client| client.may_have_grown.notify_one());
     }
 
     async fn listen(self, export: String, path: PathBuf, listener: UnixListener) {
@@ -146,7 +164,7 @@ impl VhostSockets {
 
     /// A pinned name's socket lasts as long as its disk or image has its name.
     async fn has_ended(&self, export: &str) -> Result<bool, EtcdError> {
-        let name = export.split(['@', '/']).next().unwrap_or_default();
+        let name = name_in(export);
         Ok(match (self.etcd.name(name).await?.map(|it| it.named), export[name.len()..].strip_prefix('@')) {
             (Some(Named::Disk(record)), Some(suffix)) => {
                 self.etcd.witness(record.id).await?.is_some_and(|it| {
@@ -165,6 +183,26 @@ impl VhostSockets {
 impl Client {
     fn is_connected(&self) -> bool {
         self.socket.strong_count() > 0
+    }
+}
+
+/// The disk's or the image's.
+pub fn name_in(export: &str) -> &str {
+    export.split(['@', '/']).next().unwrap_or_default()
+}
+
+/// A serial is the start of a name, and guests mount by it. Only where two of one VM's would be the same does each get
+/// another, which doesn't depend on the order in which they connect.
+fn separate_serials(offers: &Map<String, Offer>, process: LocalClient, newcomer: &str) {
+    let Some(start) = newcomer.get(..SERIAL_BYTES) else { return };
+    let alike = offers.iter().filter(|(export, _)| name_in(export).starts_with(start));
+    let clients = alike.flat_map(|(export, offer)| offer.clients.iter().map(|client| (name_in(export), client)));
+    let own = Vec::from_iter(clients.filter(|(_, client)| client.process == process && client.is_connected()));
+    if own.iter().any(|(name, _)| *name != newcomer) {
+        for (name, client) in own.into_iter().filter(|(name, _)| name.len() > SERIAL_BYTES) {
+            let hash = blake3::hash(name.as_bytes()).to_hex();
+            client.device.set_serial(format!("{name:.11}-{}", &hash[..8]));
+        }
     }
 }
 

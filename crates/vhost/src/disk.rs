@@ -8,8 +8,7 @@ use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRE
 pub const SECTOR_BYTES: u64 = 512;
 /// QEMU asks for one for each of the guest's cores.
 pub const MAX_RINGS: u16 = 256;
-/// The longest read or write.
-pub const MAX_DATA_BYTES: u32 = 32 << 20;
+pub const SERIAL_BYTES: usize = VIRTIO_BLK_ID_BYTES as usize;
 /// With its header and its status, such a request fills a ring of QEMU's usual size.
 const SEGMENTS: u32 = 126;
 const SEGMENT_BYTES: u32 = 256 << 10;
@@ -18,10 +17,11 @@ const SECTORS_PER_BLOCK: u16 = 8;
 
 #[derive(Clone, Debug)]
 pub struct Disk {
-    /// The guest sees only whole sectors.
-    pub size_bytes: u64,
+    pub name: String,
+    /// The guest sees only whole sectors. Until it is known, requests wait, and so does a front end that asks for it.
+    pub size_bytes: Option<u64>,
     pub read_only: bool,
-    /// The guest sees its first 20 bytes.
+    /// The guest sees its first [`SERIAL_BYTES`].
     pub serial: String,
 }
 
@@ -45,7 +45,7 @@ impl Disk {
             )*};
         }
         put! {
-            capacity: self.size_bytes / SECTOR_BYTES,
+            capacity: self.size_bytes.unwrap_or(0) / SECTOR_BYTES,
             size_max: SEGMENT_BYTES,
             seg_max: SEGMENTS,
             blk_size: SECTOR_BYTES as u32,

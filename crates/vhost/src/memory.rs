@@ -2,22 +2,50 @@
 
 use crate::invalid;
 use crate::mapping::{Mapping, Mappings};
+use crate::marks::LOG_PAGE_BYTES;
 use crate::standby::Notes;
 use std::io;
+use std::ops::Range;
 use std::os::fd::OwnedFd;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::SeqCst};
 use vhost::vhost_user::message::{VhostUserLog, VhostUserMemoryRegion};
 use vm_memory::{GuestAddress, GuestMemoryBackend, GuestMemoryRegion, GuestRegionMmap, MmapRegion};
 
 pub const MAX_REGIONS: usize = 64;
-/// Each bit of the log stands for so much.
-const LOG_PAGE_BYTES: u64 = 4096;
+
+/// A file that the front end has mapped privately. Neither process sees what the other stores there.
+pub struct PrivateMapping {
+    pub addresses: Range<u64>,
+    pub inode: u64,
+}
+
+/// It may wait for the front end, so it gets a thread of its own.
+pub type FindPrivateMappings = Arc<dyn Fn() -> Vec<PrivateMapping> + Send + Sync>;
+
+/// QEMU passes every region that has a descriptor, and doesn't say whether it shares it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Sharing {
+    Unknown,
+    BeingChecked,
+    Shared,
+    Private,
+}
+
+/// The front end's mapping that a region is part of.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Source {
+    device: u64,
+    inode: u64,
+    user_address: u64,
+}
 
 struct Region {
     pages: GuestRegionMmap,
     /// Where the front end has it.
     user_address: u64,
-    is_removed: bool,
+    source: Source,
+    sharing: Sharing,
     mapping: Mapping,
 }
 
@@ -46,7 +74,7 @@ pub struct Memory {
 
 impl Memory {
     pub fn add(&mut self, region: &VhostUserMemoryRegion, file: &OwnedFd) -> io::Result<()> {
-        if self.regions.len() >= 2 * MAX_REGIONS {
+        if self.regions.len() >= MAX_REGIONS {
             return Err(invalid("the guest's memory has too many regions"));
         }
         let mapping = Mapping::new(file, region.mmap_offset, region.memory_size)?;
@@ -56,23 +84,54 @@ impl Memory {
             unsafe { MmapRegion::build_raw(mapping.as_ptr(), region.memory_size as usize, access, libc::MAP_SHARED) };
         let pages = GuestRegionMmap::new(pages.map_err(invalid)?, GuestAddress(region.guest_phys_addr));
         let pages = pages.ok_or_else(|| invalid("a region of the guest's memory has no end"))?;
-        self.regions.insert(0, Region { pages, user_address: region.user_addr, is_removed: false, mapping });
+        let (stat, user_address) = (rustix::fs::fstat(file)?, region.user_addr);
+        let source = Source {
+            device: stat.st_dev,
+            inode: stat.st_ino,
+            user_address: user_address.wrapping_sub(region.mmap_offset),
+        };
+        let sharing = self.regions.iter().find(|it| it.source == source).map_or(Sharing::Unknown, |it| it.sharing);
+        self.regions.insert(0, Region { pages, user_address, source, sharing, mapping });
         Ok(())
     }
 
-    /// It stays until [`Memory::drop_removed`]. QEMU changes a region by removing it and adding others, while the guest runs.
     pub fn remove(&mut self, region: &VhostUserMemoryRegion) {
         let place = (GuestAddress(region.guest_phys_addr), region.memory_size);
-        let same = self.regions.iter_mut().filter(|it| (it.pages.start_addr(), it.pages.len()) == place);
-        same.for_each(|it| it.is_removed = true);
+        self.regions.retain(|it| (it.pages.start_addr(), it.pages.len()) != place);
     }
 
-    pub fn drop_removed(&mut self) {
-        self.regions.retain(|region| !region.is_removed);
+    /// For a new table, whose regions have just been added.
+    pub fn keep_newest(&mut self, count: usize) {
+        self.regions.truncate(count);
     }
 
-    pub fn clear(&mut self) {
-        self.regions.clear();
+    /// No request may be taken until then.
+    pub fn is_checked(&self) -> bool {
+        self.regions.iter().all(|it| matches!(it.sharing, Sharing::Shared | Sharing::Private))
+    }
+
+    /// Says whether there are new regions. One check must end before the next begins.
+    pub fn begin_check(&mut self) -> bool {
+        let new = self.regions.iter_mut().filter(|it| it.sharing == Sharing::Unknown);
+        new.map(|it| it.sharing = Sharing::BeingChecked).count() > 0
+    }
+
+    /// Says whether it has found a private region. Those are left out of the guest's memory.
+    pub fn end_check(&mut self, private: &[PrivateMapping]) -> bool {
+        let mut has_found = false;
+        for region in self.regions.iter_mut().filter(|it| it.sharing == Sharing::BeingChecked) {
+            let is_private =
+                private.iter().any(|it| it.inode == region.source.inode && it.addresses.contains(&region.user_address));
+            region.sharing = if is_private { Sharing::Private } else { Sharing::Shared };
+            has_found |= is_private;
+        }
+        has_found
+    }
+
+    /// The log's bits for the lowest region.
+    pub fn first_pages(&self) -> Range<u64> {
+        let lowest = self.regions.iter().map(|it| (it.pages.start_addr().0, it.pages.len())).min();
+        lowest.map_or(0..0, |(start, length)| start / LOG_PAGE_BYTES..start.saturating_add(length) / LOG_PAGE_BYTES)
     }
 
     /// For an address in the front end's process.
@@ -108,7 +167,7 @@ impl Memory {
     }
 
     pub fn mark_all(&self) {
-        self.iter().for_each(|region| self.mark(region.start_addr(), region.len()));
+        self.regions.iter().for_each(|Region { pages, .. }| self.mark(pages.start_addr(), pages.len()));
     }
 }
 
@@ -116,7 +175,7 @@ impl GuestMemoryBackend for Memory {
     type R = GuestRegionMmap;
 
     fn iter(&self) -> impl Iterator<Item = &GuestRegionMmap> {
-        self.regions.iter().map(|region| &region.pages)
+        self.regions.iter().filter(|region| region.sharing == Sharing::Shared).map(|region| &region.pages)
     }
 }
 

@@ -1,6 +1,6 @@
 //! One request of virtio-blk, from its descriptors.
 
-use crate::disk::{Disk, MAX_DATA_BYTES, MAX_ZEROED_BYTES, SECTOR_BYTES};
+use crate::disk::{Disk, MAX_ZEROED_BYTES, SECTOR_BYTES};
 use crate::memory::Memory;
 use crate::ring::Flaw;
 use std::collections::VecDeque;
@@ -103,8 +103,9 @@ impl Buffers {
         }
         let [kind, sector] = self.read_words(memory)?;
         let (kind, sector, length, most_bytes) = match kind as u32 {
-            VIRTIO_BLK_T_IN => (Kind::Read, sector, self.writable.bytes(), MAX_DATA_BYTES),
-            VIRTIO_BLK_T_OUT => (Kind::Write, sector, self.readable.bytes(), MAX_DATA_BYTES),
+            // A driver need not accept the limits that it is offered. OVMF reads a whole file at once.
+            VIRTIO_BLK_T_IN => (Kind::Read, sector, self.writable.bytes(), u32::MAX),
+            VIRTIO_BLK_T_OUT => (Kind::Write, sector, self.readable.bytes(), u32::MAX),
             VIRTIO_BLK_T_FLUSH => return Ok(Request { tag, kind: Kind::Flush, offset: 0, length: 0 }),
             kind @ (VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES) => {
                 let [sector, rest] = self.read_words(memory)?;
@@ -125,7 +126,7 @@ impl Buffers {
             _ => return Err(Status::Unsupported),
         };
         let offset = sector.saturating_mul(SECTOR_BYTES);
-        let fits = length <= most_bytes.into() && offset.saturating_add(length) <= disk.size_bytes;
+        let fits = length <= most_bytes.into() && Some(offset.saturating_add(length)) <= disk.size_bytes;
         if !fits || !length.is_multiple_of(SECTOR_BYTES) || disk.read_only && kind != Kind::Read {
             return Err(Status::Failed);
         }

@@ -99,7 +99,8 @@ impl Ring {
     fn advance_used_index(&mut self, memory: &Memory) -> Result<(), Flaw> {
         let entry = GuestAddress(self.queue.used_ring() + ENTRIES_OFFSET + 8 * self.slot(0));
         let [head, written_bytes] = memory.read_obj::<[u32; 2]>(entry)?.map(u32::from_le);
-        let head = head.try_into()?;
+        let head = u16::try_from(head).ok().filter(|it| *it < self.queue.size());
+        let head = head.ok_or("a request that has ended is outside its ring")?;
         memory.tell_standby(|it| it.set_used_index(self.number, self.used_index().wrapping_add(1)))?;
         self.has_news = true;
         self.queue.add_used(memory, head, written_bytes)?;
@@ -117,6 +118,11 @@ impl Ring {
         let has_more = self.queue.enable_notification(memory)?;
         memory.mark(GuestAddress(self.queue.used_ring()), 6 + 8 * u64::from(self.queue.size()));
         Ok(has_more)
+    }
+
+    /// How many requests have yet to be taken.
+    pub fn waiting(&mut self, memory: &Memory) -> Result<u16, Flaw> {
+        Ok(self.queue.avail_idx(memory, Acquire)?.0.wrapping_sub(self.queue.next_avail()))
     }
 
     /// How many requests have ever ended, as the guest counts them.

@@ -7,11 +7,13 @@
 
 use crate::disk::MAX_RINGS;
 use crate::invalid;
+use crate::marks::Marks;
 use crate::messages::{Inbox, Message, encode, post, send_with_files};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
@@ -25,7 +27,8 @@ pub type StartStandby = Box<dyn Fn(UnixStream) -> io::Result<()> + Send>;
 
 /// Nothing signals that the log has been read.
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
-const SCAN_BYTES: u64 = 64 << 10;
+/// Guests keep their devices out of their first pages. The standbys of one VM spread their probes over so many.
+const PROBE_PAGES: u64 = 16;
 
 /// The notes begin with each ring's used index.
 const QUESTION_OFFSET: u64 = 2 * MAX_RINGS as u64;
@@ -45,6 +48,7 @@ impl Notes {
         front_end: &UnixStream,
         features: u64,
         (log, log_file): (&VhostUserLog, &OwnedFd),
+        first_pages: Range<u64>,
         used_indexes: impl Iterator<Item = u16>,
     ) -> io::Result<Notes> {
         let file = File::from(memfd_create("standby", MemfdFlags::CLOEXEC)?);
@@ -52,7 +56,9 @@ impl Notes {
         content.resize(DISMISSED_OFFSET as usize + 1, 0);
         file.write_all_at(&content, 0)?;
         let (lifeline, far_end) = UnixStream::pair()?;
-        let body = [log.as_slice(), &features.to_ne_bytes()].concat();
+        let choices = (first_pages.end - first_pages.start).clamp(1, PROBE_PAGES);
+        let probe_page = first_pages.start + rustix::fs::fstat(&file)?.st_ino % choices;
+        let body = [log.as_slice(), &features.to_ne_bytes(), &probe_page.to_ne_bytes()].concat();
         let orders = encode(FrontendReq::SET_LOG_BASE, VhostUserHeaderFlag::empty(), &body);
         send_with_files(&lifeline, &orders, &[front_end.as_fd(), log_file.as_fd(), file.as_fd()])?;
         start(far_end)?;
@@ -95,8 +101,7 @@ pub struct Standby {
     inbox: Inbox,
     features: u64,
     notes: File,
-    log: VhostUserLog,
-    log_file: File,
+    marks: Marks,
     /// The front end has given the migration up, and will never read the log.
     is_cancelled: bool,
 }
@@ -105,11 +110,13 @@ impl Standby {
     /// Waits for the device's end. None if it was dismissed.
     pub fn take_over(mut lifeline: UnixStream) -> io::Result<Option<Standby>> {
         let mut orders = Inbox::default().receive(&lifeline)?.ok_or_else(|| invalid("only a daemon starts this"))?;
-        let (notes, log_file, socket) = (orders.take_file()?.into(), orders.take_file()?.into(), orders.take_file()?);
+        let (notes, log_file, socket) = (orders.take_file()?.into(), orders.take_file()?, orders.take_file()?);
         let (log, features) = (orders.value()?, orders.value_at(size_of::<VhostUserLog>())?);
+        let probe_page = orders.value_at(size_of::<VhostUserLog>() + size_of::<u64>())?;
         io::copy(&mut lifeline, &mut io::sink())?;
         let (inbox, is_cancelled) = Default::default();
-        let mut standby = Standby { socket, inbox, features, notes, log, log_file, is_cancelled };
+        let marks = Marks::new(log, log_file, probe_page)?;
+        let mut standby = Standby { socket, inbox, features, notes, marks, is_cancelled };
         if standby.note::<u8>(DISMISSED_OFFSET)? != 0 {
             return Ok(None);
         }
@@ -121,7 +128,7 @@ impl Standby {
     pub fn attend(mut self) -> io::Result<Option<Standby>> {
         match self.inbox.receive(&self.socket) {
             Ok(Some(message)) => self.answer(question_of(&message))?,
-            Ok(None) if self.is_cancelled || !self.has_unread_marks()? => return Ok(None),
+            Ok(None) if self.is_cancelled || self.marks.have_been_read()? => return Ok(None),
             Ok(None) => {}
             Err(error) if error.kind() == ErrorKind::InvalidData => self.inbox = Inbox::default(),
             Err(_) => return Ok(None),
@@ -151,16 +158,5 @@ impl Standby {
     fn note<T: ByteValued + Default>(&self, offset: u64) -> io::Result<T> {
         let mut value = T::default();
         self.notes.read_exact_at(value.as_mut_slice(), offset).map(|()| value)
-    }
-
-    fn has_unread_marks(&self) -> io::Result<bool> {
-        for start in (0..self.log.mmap_size).step_by(SCAN_BYTES as usize) {
-            let mut bits = vec![0; SCAN_BYTES.min(self.log.mmap_size - start) as usize];
-            self.log_file.read_exact_at(&mut bits, self.log.mmap_offset + start)?;
-            if bits.iter().any(|byte| *byte != 0) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 }

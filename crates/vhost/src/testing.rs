@@ -1,7 +1,7 @@
 //! A front end and its guest, for tests and the fuzzer. It panics where a real one would report an error.
 
 use crate::messages::{encode, send_with_files};
-use crate::{Device, Disk};
+use crate::{Device, Disk, FindPrivateMappings};
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{MemfdFlags, memfd_create};
 use std::fs::File;
@@ -37,12 +37,23 @@ pub struct Guest {
     pub socket: Option<UnixStream>,
     /// What each standby would have been started with.
     pub lifelines: Arc<Mutex<Vec<UnixStream>>>,
+    /// What its next device is made with.
+    pub size_bytes: Option<u64>,
+    pub find_private_mappings: Option<FindPrivateMappings>,
 }
 
 impl Default for Guest {
     fn default() -> Guest {
         let [kick, call] = [(); 2].map(|()| eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).unwrap());
-        Guest { memory: shared_memory(MEMORY_BYTES), kick, call, socket: None, lifelines: Arc::default() }
+        Guest {
+            memory: shared_memory(MEMORY_BYTES),
+            kick,
+            call,
+            socket: None,
+            lifelines: Arc::default(),
+            size_bytes: Some(DISK_BYTES),
+            find_private_mappings: None,
+        }
     }
 }
 
@@ -52,14 +63,15 @@ impl Guest {
         let (ours, theirs) = UnixStream::pair().unwrap();
         ours.set_nonblocking(true).unwrap();
         self.socket = Some(ours);
-        let disk = Disk { size_bytes: DISK_BYTES, read_only, serial: "serial".into() };
+        let disk = Disk { name: "disk".into(), size_bytes: self.size_bytes, read_only, serial: "serial".into() };
         let (features, user) = (disk.features(), |address| USER_ADDRESS + address);
         let lifelines = self.lifelines.clone();
         let start_standby = Box::new(move |lifeline| {
             lifelines.lock().unwrap().push(lifeline);
             Ok(())
         });
-        let mut device = Device::new(Arc::new(theirs), disk, start_standby).unwrap();
+        let mut device =
+            Device::new(Arc::new(theirs), disk, start_standby, self.find_private_mappings.clone()).unwrap();
         self.send(FrontendReq::SET_FEATURES, &[features], None);
         self.change_region(FrontendReq::ADD_MEM_REG, 0, MEMORY_BYTES);
         self.send(FrontendReq::SET_VRING_NUM, &[u64::from(RING_SIZE) << 32], None);

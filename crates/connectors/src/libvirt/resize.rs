@@ -29,11 +29,11 @@ pub async fn resize(config: &Path, vm: &str, disk: &str, size_bytes: u64) -> Res
     );
     let operator = site.operator().await?.with_progress();
     let size_bytes = operator.resize_disk(disk, size_bytes).await?;
-    operator.reconnect_writer(disk).await?;
-    // The daemon then tells the guest itself.
+    // The daemon tells the guest itself.
     if source.is_vhost_user {
         return Ok(());
     }
+    operator.reconnect_writer(disk).await?;
     let told = virsh::flush_disks(&uuid).and_then(|()| virsh::block_resize(&uuid, target, size_bytes));
     told.with_context(|| {
         format!("disk {disk} has grown, but {vm} doesn't see that; run this again while it is not paused")

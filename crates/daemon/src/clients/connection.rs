@@ -58,6 +58,7 @@ impl Connection {
     pub fn new(opened: &mut Opened, mut transmission: Transmission, socket: Wire) -> Connection {
         let disk = opened.disk();
         transmission.tap = std::mem::take(&mut opened.tap);
+        transmission.is_checked = matches!(socket, Wire::Vhost(_));
         let (socket, unread, pause) = (Some(socket), Vec::new(), Pause::NeedsBytes);
         Connection {
             export: opened.name.clone(),

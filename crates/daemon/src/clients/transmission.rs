@@ -121,6 +121,8 @@ enum Step {
 pub struct Transmission {
     pub id: ConnectionId,
     info: ExportInfo,
+    /// A guest's device has checked its requests already, by virtio's limits and by a size that may grow.
+    pub is_checked: bool,
     style: ReplyStyle,
     /// What a request for block status asks about.
     aspects: Box<[Aspect]>,
@@ -156,6 +158,7 @@ impl Transmission {
         Transmission {
             id,
             info,
+            is_checked: false,
             style,
             aspects,
             step: Step::Header,
@@ -386,7 +389,9 @@ impl Transmission {
     }
 
     fn begin(&mut self, request: Request, arrived: Time, shared: &mut Shared) -> Progress {
-        if let Err(refusal) = self.info.check(&request, self.style) {
+        if !self.is_checked
+            && let Err(refusal) = self.info.check(&request, self.style)
+        {
             self.has_refused_write |= refusal.errno == Errno::PERMISSION;
             return Ok(Step::Skip(request.payload_bytes(), request.cookie, refusal));
         }

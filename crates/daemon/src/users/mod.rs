@@ -193,6 +193,14 @@ impl Users {
             .max()
     }
 
+    /// Whether this client could only read this export when it last had it. None if it is not known to have had it.
+    pub fn was_reader(&self, client: LocalClient, export: &str) -> Option<bool> {
+        let is_its =
+            |note: &&Note| (note.process, note.hidden, &*note.export) == (client.process, client.hidden, export);
+        let known = self.state().users.values().map(|it| &it.note).find(is_its).map(|note| note.token.is_none());
+        known.filter(|_| client != LocalClient::default())
+    }
+
     /// The note of a reader that had other content under this name, and that this one may be (R36).
     pub fn outdated_reading(&self, note: &Note) -> Option<Note> {
         let content = |it: &Note| (it.disk, it.reading.map(|reading| reading.content));

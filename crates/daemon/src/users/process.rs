@@ -1,5 +1,7 @@
 //! A process of this machine, known in a way that no later one with its number passes for.
 
+use blockpool_vhost::PrivateMapping;
+use procfs::process::MMPermissions;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
@@ -39,7 +41,7 @@ impl HiddenProcess {
 }
 
 /// What the kernel tells of a client at the Unix socket.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct LocalClient {
     pub process: Option<Process>,
     /// Only without the above.
@@ -74,6 +76,13 @@ impl Process {
     pub fn option(self, name: &str) -> Option<String> {
         let words = procfs::process::Process::new(self.pid).and_then(|it| it.cmdline()).ok()?;
         words.into_iter().skip_while(|word| word != name).nth(1)
+    }
+
+    /// It may wait for the process. Unless that has this one's user and no more rights, it takes `CAP_SYS_PTRACE`.
+    pub fn private_mappings(self) -> procfs::ProcResult<Vec<PrivateMapping>> {
+        let maps = procfs::process::Process::new(self.pid)?.maps()?.into_iter();
+        let private = maps.filter(|it| it.inode != 0 && it.perms.contains(MMPermissions::PRIVATE));
+        Ok(private.map(|it| PrivateMapping { addresses: it.address.0..it.address.1, inode: it.inode }).collect())
     }
 
     /// Its number in its own namespace.

@@ -100,6 +100,23 @@ fn the_destination_gets_every_page_wherever_a_pass_and_the_devices_end_fall() {
 }
 
 #[test]
+fn a_standby_lets_go_after_two_passes_although_another_back_end_keeps_marking() {
+    let (mut migration, mut device, open) = Migration::begin();
+    device.copy_to_guest(open[0].tag, &[7; 512]).and_then(|()| device.end(open[0].tag, true)).unwrap();
+    let mark_last_page = |log: &File| log.write_all_at(&[0x80], LOG_BYTES as u64 - 1).unwrap();
+    mark_last_page(&migration.log);
+    drop(device);
+    let mut standby = migration.take_over();
+    for _ in 0..2 {
+        standby = attend(attend(standby));
+        assert!(migration.is_connected());
+        migration.pass();
+        mark_last_page(&migration.log);
+    }
+    assert!(attend(standby).is_none() && migration.is_whole());
+}
+
+#[test]
 fn a_standby_lets_go_when_the_migration_is_given_up() {
     for has_device in [true, false] {
         let (migration, mut device, open) = Migration::begin();

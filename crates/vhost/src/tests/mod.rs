@@ -1,10 +1,13 @@
 mod migration;
+mod size;
 
+use crate::messages::{encode, send_with_files};
 use crate::testing::*;
-use crate::{Device, Kind, Request};
+use crate::{Device, Kind, PrivateMapping, Request};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
+use vhost::vhost_user::message::VhostUserHeaderFlag;
 use virtio_bindings::virtio_blk::*;
 
 const LOG_ALL: u64 = 1 << 26;
@@ -174,14 +177,75 @@ fn memory_that_could_block_is_refused() {
 }
 
 #[test]
-fn requests_go_on_while_a_region_is_being_replaced() {
+fn a_front_end_may_add_and_remove_regions_for_ever() {
     let mut guest = Guest::default();
     let mut device = guest.connect(false);
-    guest.change_region(FrontendReq::REM_MEM_REG, 0, MEMORY_BYTES);
-    guest.change_region(FrontendReq::ADD_MEM_REG, 0, 0x8000);
-    device.attend().unwrap();
+    for _ in 0..300 {
+        guest.change_region(FrontendReq::ADD_MEM_REG, 0x8000, 0x8000);
+        guest.change_region(FrontendReq::REM_MEM_REG, 0x8000, 0x8000);
+        device.attend().unwrap();
+    }
     submit_reads(&guest, 1);
     assert_eq!(places(&take_all(&mut device)), [0]);
+}
+
+#[test]
+fn a_request_in_memory_that_is_not_shared_fails_and_none_is_taken_until_that_is_known() {
+    let (dimm, (release, released)) = (shared_memory(MEMORY_BYTES), std::sync::mpsc::channel());
+    let (inode, released) = (rustix::fs::fstat(&dimm).unwrap().st_ino, std::sync::Mutex::new(released));
+    let find = move || {
+        released.lock().unwrap().recv().unwrap();
+        vec![PrivateMapping { addresses: 0..MEMORY_BYTES, inode }]
+    };
+    let mut guest = Guest { find_private_mappings: Some(std::sync::Arc::new(find)), ..Guest::default() };
+    let mut device = guest.connect(false);
+    let table = [2, 0, Guest::data_of(1), USER_ADDRESS, 0, Guest::data_of(1), MEMORY_BYTES, 0, 0];
+    let table =
+        encode(FrontendReq::SET_MEM_TABLE, VhostUserHeaderFlag::empty(), table.map(u64::to_ne_bytes).as_flattened());
+    send_with_files(guest.socket.as_ref().unwrap(), &table, &[guest.memory.as_fd(), dimm.as_fd()]).unwrap();
+    (0..2).for_each(|place| guest.submit(place, VIRTIO_BLK_T_OUT, place.into(), 512));
+    device.attend().unwrap();
+    // The DIMM has come during the first check, and needs another.
+    for _ in 0..2 {
+        assert_eq!(device.take().unwrap(), None);
+        release.send(()).unwrap();
+        poll(&mut [PollFd::new(&device, PollFlags::IN)], None).unwrap();
+        device.attend().unwrap();
+    }
+    assert_eq!(places(&take_all(&mut device)), [0]);
+    assert_eq!((guest.ended(), guest.get(Guest::status_of(1), 1)[0]), (vec![1], VIRTIO_BLK_S_IOERR as u8));
+}
+
+#[test]
+fn a_ring_is_emptied_before_it_stops() {
+    let mut guest = Guest::default();
+    let mut device = guest.connect(false);
+    submit_reads(&guest, 3);
+    guest.send(FrontendReq::GET_VRING_BASE, &[0], None);
+    device.attend().unwrap();
+    guest.submit(3, VIRTIO_BLK_T_IN, 3, 512);
+    for _ in 0..3 {
+        device.rest(true, false).unwrap();
+        assert!(guest.reply().is_none() && is_readable(&device));
+        let tag = device.take().unwrap().unwrap().tag;
+        device.end(tag, true).unwrap();
+    }
+    assert_eq!((guest.reply(), guest.ended()), (Some((3u64 << 32).to_ne_bytes().into()), vec![0, 1, 2]));
+}
+
+#[test]
+fn a_ring_stops_although_its_guest_takes_its_requests_back() {
+    for index in [0u16, 999] {
+        let mut guest = Guest::default();
+        let mut device = guest.connect(false);
+        submit_reads(&guest, 3);
+        guest.send(FrontendReq::GET_VRING_BASE, &[0], None);
+        device.attend().unwrap();
+        guest.put(AVAILABLE + 2, &index.to_le_bytes());
+        device.rest(true, false).unwrap();
+        is_readable(&device).then(|| assert_eq!(device.take().unwrap(), None));
+        assert_eq!(guest.reply(), Some(vec![0; 8]));
+    }
 }
 
 #[test]
