@@ -28,6 +28,21 @@ Batches go oldest first. In the other classes the disks take turns, so a light g
 **A wrong guess.** With the shares, a heavy writer stalled for 2.1 s after a neighbour's death, and its test allows 2. We suspected the commands' share: with 1 to 16 parts the stall was 1.9 to 2.0 s, and with a quarter of a part 1.1 s.
 A trace showed that to be luck. The writer was let in at the pace of all the host's logging, half of which went to the orphan's log and made no room for it. So its buffers ran full. It now gets only its own logs' part, and stalls for 1.1 s.
 
+## Still open
+
+**A write-back beside a heavy writer makes logging late on an uneven path.** `blockpool-sim burst` hides that, since its adopted disks wait for fingerprints. These runs had fingerprinting make way at once.
+They are the oldest write in seconds, for six seeds, with `--hosts 3 --memory-mib 2048 --write-blocks 16 --array-iops 4500 --offered-percent 20 --seconds 36`.
+
+| | `--path longer --writers 2` | `--path jittery --writers 1` | `--path jittery --writers 4 --later-iops 1800` |
+|---|--:|--:|--:|
+| No write-back | 7.5 to 7.7 | 9.3 to 10.1 | 7.5 to 7.8 |
+| Jobs go only when nothing else waits, and the floor isn't rescaled, much as before | 11.6 to 13.3 | 9.2 to 18.4 | 8.1 to 8.8 |
+| Shares | 13.8 to 14.8 | 10.4 to 25.8 | 7.6 to 21.4 |
+| Shares, and the floor isn't rescaled | the same | the same | 7.9 to 8.4 |
+| **Shares, and a job takes no more than its own between a batch's steps** | 13.8 to 14.8 | 9.4 to 15.4 | 7.5 to 21.4 |
+
+So the fault is older than the shares, but the first and the last load are worse now. In the last, the array is then only 22% busy. The cause is not traced. Rescaling only from a ratio of 3 changed nothing.
+
 ## Every queue with priorities
 
 | Queue | Verdict |

@@ -6,8 +6,9 @@
 
 **Cause.** A disk has one job at a time. A job of fingerprinting reads 1 GiB, and only while the host logs nothing. Only a drain could end it early.
 
-**Fix.** It ends, and keeps its progress, when any other chore is due: at once for lack of room, and otherwise after 5 s. While it waits for its turn it makes way at once.
+**Fix.** It ends, and keeps its progress, once the folder is beyond its bound or the array is full.
+A first try also ended it for any write-back that was due. Four tests of `crates/sim/tests/pacing.rs` then failed: their disks are adopted, so they had never had a write-back beside their logging. [What that showed](../a-share-for-each-class.md#still-open) is open.
 
-**Cost.** A job that ends early loses the reads of its last group. On a host that is never idle, a busy disk gets 4 MiB of fingerprints in each turn.
+**Cost.** A job that ends early loses the reads of its last group. On a host that is never idle, a new disk is written back only at its bound, or for a drain.
 
 **Test.** `fingerprinting_makes_way_…` in `crates/disk/tests/hosts/shares.rs`, and the script of this name.

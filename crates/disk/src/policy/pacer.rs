@@ -11,7 +11,7 @@
 //! a [`Floor`]. On a full array that adds little, and a host whose batch is late or awaited has a fixed share.
 
 use super::floor::{Floor, Pace};
-use super::turns::{Ticket, Turns};
+use super::turns::{Ticket, Turns, Work};
 use crate::interface::message::FloorNews;
 use blockpool_block::{IdleLatency, Incarnation, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -89,6 +89,7 @@ pub(crate) struct Pacer {
     in_flight: BTreeMap<Ticket, (usize, Time)>,
     window: f64,
     next_send: Time,
+    batch_went_at: Time,
     /// When the gap before `next_send` began, and for how many ops it is.
     gap_since: (Time, usize),
     /// Of writes.
@@ -114,6 +115,7 @@ impl Pacer {
             in_flight,
             window,
             next_send,
+            batch_went_at: Time::default(),
             gap_since: Default::default(),
             mean_seconds,
             was_limited,
@@ -207,12 +209,16 @@ impl Pacer {
 
     /// Lets as many requests go as the pace allows.
     pub fn release(&mut self, now: Time) {
+        self.queue.are_batches_flowing = !self.batches.is_empty() && now < self.batch_went_at + HUNG_AT_THE_LATEST;
         while self.has_request() {
             if !self.has_room(now) || now < self.next_send {
                 self.was_limited = true;
                 return;
             }
             let (ticket, request) = self.queue.take_next(self.is_idle()).expect("the queue isn't empty");
+            if let Work::Batch(_) = request.work {
+                self.batch_went_at = now;
+            }
             self.leave_gap(now, request.ops);
             self.in_flight.insert(ticket, (request.ops, now));
             request.go.send(()).ok();
@@ -304,7 +310,7 @@ impl Pacer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::policy::turns::{Awaited, Request, Work};
+    use crate::policy::turns::{Awaited, Request};
     use blockpool_block::DiskId;
     use futures::channel::oneshot;
 

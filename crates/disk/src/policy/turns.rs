@@ -88,6 +88,8 @@ struct Line {
 pub(crate) struct Turns {
     requests: BTreeMap<Ticket, (Request, Class, Place)>,
     lines: [Line; CLASSES],
+    /// Batches are being sent. They leave the queue empty between their steps, and jobs must not take the pace then.
+    pub are_batches_flowing: bool,
 }
 
 impl Turns {
@@ -129,7 +131,13 @@ impl Turns {
 
     fn next_class(&self, is_idle: bool) -> Option<usize> {
         let classes = 0..if is_idle { CLASSES } else { Class::Idle as usize };
-        classes.filter(|class| !self.lines[*class].waiting.is_empty()).min_by_key(|class| self.lines[*class].charged)
+        let is_held = |class: usize| {
+            let is_ahead = self.lines[class].charged > self.lines[Class::Batch as usize].charged;
+            self.are_batches_flowing && class >= Class::LateJob as usize && is_ahead
+        };
+        classes
+            .filter(|class| !self.lines[*class].waiting.is_empty() && !is_held(*class))
+            .min_by_key(|class| self.lines[*class].charged)
     }
 
     pub fn has_next(&self, is_idle: bool) -> bool {
@@ -184,6 +192,14 @@ mod tests {
         let others = [batch, Work::Other, Work::Job, Work::Idle].map(|work| (work, NOTHING));
         let mut turns = turns_of(&[&awaited[..], &others].concat());
         assert_eq!(shares(&mut turns, 450), [80, 80, 80, 160, 40, 10, 0]);
+    }
+
+    #[test]
+    fn a_job_takes_no_more_than_its_share_between_the_steps_of_a_batch() {
+        let mut turns = Turns { are_batches_flowing: true, ..turns_of(&[(Work::Job, NOTHING)]) };
+        assert!(turns.take_next(false).is_some() && !turns.has_next(false));
+        turns.are_batches_flowing = false;
+        assert_eq!(shares(&mut turns, 100), [100]);
     }
 
     #[test]

@@ -155,19 +155,15 @@ fn a_closed_disk_whose_write_back_fails_gives_up_its_garbage_on_a_full_array() {
 }
 
 #[test]
-fn fingerprinting_makes_way_for_the_write_back_of_a_disk_that_is_never_idle() {
+fn fingerprinting_makes_way_once_a_busy_disks_folder_is_beyond_its_bound() {
     let mut rig = Rig::new(3, 256 << 20, 400);
-    let (disk, busy) = (rig.adopt(1 << 20), rig.create());
-    let [guest, neighbour] = [disk, busy].map(|disk| rig.attach(0, disk));
-    rig.write(neighbour, 0, 64 * 256);
-    rig.write(guest, 0, 1);
-    for step in 0..2400 {
-        rig.write(neighbour, step % 256 * 256, 256);
-        if rig.at_home(disk, 0..1) == 1 {
-            return;
-        }
+    let disk = rig.adopt(1 << 20);
+    let guest = rig.attach(0, disk);
+    for mib in 0..1800 {
+        rig.write(guest, mib % 64 * 256, 256);
+        assert!(rig.array.used_bytes() < 3 << 29, "after {mib} MiB");
     }
-    panic!("nothing is written back");
+    assert_eq!(rig.at_home(disk, 0..1), 1);
 }
 
 #[test]
