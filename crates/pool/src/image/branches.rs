@@ -8,6 +8,7 @@ use crate::page::PageId;
 use crate::services::Services;
 use blockpool_block::{ArrayResult, Image, Incarnation, Map, Store};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 /// Bounds what an index that hangs can pile up here (R30).
 const MOST_BRANCHES: usize = 1024;
@@ -50,8 +51,8 @@ impl Branches {
         self.answer(services);
     }
 
-    pub fn tick(&mut self, services: &mut Services) {
-        self.index.tick(services);
+    pub fn tick(&mut self, services: &mut Services, array_latency: Duration) {
+        self.index.tick(services, array_latency);
     }
 
     fn answer(&mut self, services: &mut Services) {

@@ -44,9 +44,10 @@ impl Inflow {
         let mut flying: u32 = self.flying.iter().map(|page| flying_blocks(pages, *page)).sum();
         while let Some(page) = self.queued.pop_front_if(|_| flying < WINDOW_BLOCKS) {
             let Some(open) = pages.get_mut(page) else { continue };
-            for ask in Vec::from_iter(open.take_asks(|ask| ask.stage == Stage::Queued)) {
+            let by_guests = open.asks().iter().filter(|ask| ask.need == Need::Now).fold(0, |all, ask| all | ask.mask);
+            for ask in Vec::from_iter(open.take_asks(|ask| ask.need == Need::Soon && ask.stage == Stage::Queued)) {
                 // The content may have come meanwhile, for another image.
-                let ask = OpenAsk { mask: pages.lacking(page, ask.mask, None), stage: Stage::Sent, ..ask };
+                let ask = OpenAsk { mask: pages.lacking(page, ask.mask & !by_guests, None), stage: Stage::Sent, ..ask };
                 let Some(open) = pages.get_mut(page).filter(|_| ask.mask != 0) else { continue };
                 open.add_ask(ask);
                 io.send(ask.to, ask.message(open.image().clone(), page));

@@ -1,11 +1,12 @@
 //! Asks a page's *second home* too, if a guest waits and the home is late. The first answer counts.
 //!
 //! A home that has to wait for the blocks itself says so at once, and is then not late. So a queue at the array brings
-//! no second asks, which would make it longer. All hosts choose the same second home, so it too reads a block only once.
+//! no second asks, which would make it longer. Nor does a full link (`window.rs`). All hosts choose the same second home, so it too reads a block only once.
 
 use super::home::Home;
 use super::open_page::{OpenAsk, Stage, Turn};
 use super::pages::Pages;
+use super::window::{Window, is_flying};
 use crate::members::Members;
 use crate::message::Need;
 use crate::page::PageId;
@@ -58,9 +59,16 @@ impl SecondAsks {
     }
 
     /// Call after each input. Only a timeout comes after all that has arrived, so only that finds an ask late.
-    pub fn advance(&mut self, services: &mut Services, pages: &mut Pages, home: &mut Home, is_timeout: bool) {
+    pub fn advance(
+        &mut self,
+        services: &mut Services,
+        pages: &mut Pages,
+        home: &mut Home,
+        window: &mut Window,
+        is_timeout: bool,
+    ) {
         for page in std::mem::take(&mut self.at_once) {
-            double(services, pages, home, page, is_hopeless);
+            double(services, pages, home, window, page, is_hopeless);
         }
         while let Some(&(sent_at, page)) = self.sent.front() {
             let is_unanswered =
@@ -71,7 +79,7 @@ impl SecondAsks {
                 }
                 self.late_this_tick += 1;
                 if self.late_this_tick <= MOST_LATE_IN_A_TICK {
-                    double(services, pages, home, page, |_, ask| is_unanswered(ask));
+                    double(services, pages, home, window, page, |_, ask| is_unanswered(ask));
                 }
             }
             self.sent.pop_front();
@@ -83,13 +91,25 @@ fn double(
     services: &mut Services,
     pages: &mut Pages,
     home: &mut Home,
+    window: &mut Window,
     page: PageId,
     is_late: impl Fn(&Members, &OpenAsk) -> bool,
 ) {
     let Services { io, members, .. } = services;
+    // A home that waits for the array is not late before this host's own read would have ended.
+    let own_wait = home.array_reads().expected_wait(io.now());
+    let is_late = |ask: &OpenAsk| {
+        let has_had_time =
+            ask.stage != Stage::Delayed || ask.timed_from.is_some_and(|at| io.now().since(at) >= own_wait);
+        is_late(members, ask) && has_had_time
+    };
+    let first = pages.get(page).and_then(|open| open.asks().iter().find(|ask| is_late(ask)));
+    if first.is_none_or(|ask| is_flying(members, ask) && window.is_busy_beside(members, pages, ask.to)) {
+        return;
+    }
     let Some(open) = pages.get_mut(page) else { return };
     let (mut mask, mut late_host) = (0, None);
-    for ask in open.asks_mut().iter_mut().filter(|ask| is_late(members, ask)) {
+    for ask in open.asks_mut().iter_mut().filter(|ask| is_late(ask)) {
         (mask, late_host, ask.turn) = (mask | ask.mask, Some(ask.to), Turn::Overtaken);
     }
     let Some(late_host) = late_host else { return };
@@ -99,7 +119,8 @@ fn double(
     if to == io.me() {
         return home.load(services, pages, page, mask, Need::Now);
     }
-    let ask = OpenAsk { timed_from: Some(io.now()), turn: Turn::Second, ..OpenAsk::new(mask, to, Need::Now) };
+    let ask = OpenAsk { turn: Turn::Second, ..OpenAsk::timed(mask, to, io.now()) };
+    window.note_sent(page, &ask);
     open.add_ask(ask);
     io.send(to, ask.message(open.image().clone(), page));
 }

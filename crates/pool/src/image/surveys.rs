@@ -9,6 +9,7 @@ use crate::page::PageId;
 use crate::services::Services;
 use blockpool_block::{ArrayResult, Block, BlockRange, Fill, Fingerprint, Image, Map, Store, Survey};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 pub struct Surveys {
     index: IndexReader,
@@ -51,8 +52,8 @@ impl Surveys {
         self.answer(services);
     }
 
-    pub fn tick(&mut self, services: &mut Services) {
-        self.index.tick(services);
+    pub fn tick(&mut self, services: &mut Services, array_latency: Duration) {
+        self.index.tick(services, array_latency);
     }
 
     fn answer(&mut self, services: &mut Services) {
