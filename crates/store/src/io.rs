@@ -50,6 +50,11 @@ pub trait Io {
         wanted
     }
 
+    /// The bytes that may be taken for good, if [`FolderOp::Room`] also counts room that must be given back (D6).
+    fn room_to_keep(&self) -> impl Future<Output = Option<u64>> {
+        async { None }
+    }
+
     /// The block, if the caller has it in memory.
     fn cached(&self, _fingerprint: &Fingerprint) -> Option<Block> {
         None

@@ -254,3 +254,26 @@ fn spare_copies_leave_trims_the_reserve_that_they_need() {
         assert!(disks.iter().all(|disk| rig.unlogged_blocks(0, *disk) == 0), "{backlogs_mib:?}");
     }
 }
+
+#[test]
+fn writes_before_a_trim_spend_the_reserve_only_if_they_fit_and_the_trim_frees_more() {
+    for (written_mib, trimmed_mib, is_logged) in [(1, 40, true), (6, 40, true), (6, 4, false), (24, 40, false)] {
+        let mut rig = Rig::of(3);
+        let disk = rig.create();
+        let client = rig.attach(0, disk);
+        rig.write(client, 0, 40 * MIB_BLOCKS);
+        rig.command(0, disk, Command::Drain).unwrap();
+        rig.array.set_capacity(Some(rig.array.used_bytes()));
+        for half in 0..2 {
+            rig.write(client, (50 + 20 * half) * MIB_BLOCKS, written_mib * MIB_BLOCKS / 2);
+            rig.run(8);
+        }
+        rig.ask(client, Request::Zero { offset: 0, length: trimmed_mib << 20 });
+        rig.run(30);
+        // As its daemon does on a full array.
+        rig.begin(0, disk, Command::MakeRoom);
+        rig.run(30);
+        assert_eq!(rig.unlogged_blocks(0, disk) == 0, is_logged, "{written_mib} and {trimmed_mib} MiB");
+        assert!(reserve(&rig, ReserveOp::Refill).bytes >= 15 << 20, "{written_mib} and {trimmed_mib} MiB");
+    }
+}

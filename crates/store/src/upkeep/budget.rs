@@ -3,6 +3,8 @@
 //! A thin volume takes room for each block while its segment still has one, and a round that fails can't give that
 //! back. So, as in Dijkstra's banker's algorithm, a round takes a step only while all the rest of it would fit. However
 //! many disks are written back at once, one of them can then finish, and that frees its segments for the others.
+//!
+//! The reserve is only lent. A compressed segment gives back less than its blocks take, so that *growth* must fit beside it.
 
 use super::clean::sum_by_segment;
 use crate::checkpoint::Segment;
@@ -13,7 +15,7 @@ use crate::files::Files;
 use crate::io::Io;
 use crate::map::Map;
 use crate::output::Output;
-use blockpool_block::{BLOCK_BYTES, BlockAddr, FolderOp, FolderReply, Set, Volume};
+use blockpool_block::{BLOCK_BYTES, BlockAddr, FolderOp, FolderReply, Reserve, Set, Volume};
 
 /// A step takes this fraction of the room that is left over, since other hosts take theirs at the same time.
 const STEPS: u64 = 128;
@@ -25,6 +27,8 @@ pub(super) struct Budget {
     /// The segments that the round empties. None stands for all.
     pub only: Option<Set<FileId>>,
     need: Need,
+    /// In blocks: what its segments take.
+    given_back: u64,
     /// In blocks: what was left over when the round began. None if the round has no limit.
     surplus: Option<u64>,
     /// The blocks that have taken room since the array was asked.
@@ -47,32 +51,55 @@ impl Need {
 }
 
 impl Budget {
+    pub const UNLIMITED: Budget =
+        Budget { only: None, need: Need::AtMost(0), given_back: 0, surplus: None, unasked: 0 };
+
     /// For the oldest segments whose live blocks take half of the free room, or else for the oldest one if that fits.
+    /// Of `all` the disk's segments, the round can empty `segments`.
     pub async fn new<I: Io>(
         output: &Output<'_, I>,
         volume: &Volume,
+        all: &[Segment],
         mut segments: Vec<&Segment>,
         map: &Map,
         entries: u64,
     ) -> Result<Budget> {
-        let budget = |only, need: Need, free: Option<u64>| {
-            let free = free.filter(|_| need.blocks() > 0);
-            let surplus = free.map(|free| free.checked_sub(need.blocks()).ok_or(Error::Full)).transpose()?;
-            Ok(Budget { only, need, surplus, unasked: 0 })
-        };
-        let free = if segments.is_empty() { None } else { free_blocks(output.files).await };
-        let Some(half) = free.map(|free| free / 2).filter(|half| entries > *half) else {
-            return budget(None, Need::AtMost(entries), free);
-        };
-        let (live, mut left) = (sum_by_segment(output, map, |_| 1).await?, half);
-        segments.sort_by_key(|segment| segment.born);
-        let mut fits = |file: &FileId| left.checked_sub(*live.get(file).unwrap_or(&0)).map(|rest| left = rest);
-        let fitting = Set::from_iter(segments.iter().map(|segment| segment.file).filter(|it| fits(it).is_some()));
-        if !fitting.is_empty() {
-            return budget(Some(fitting), Need::AtMost(half - left), free);
+        let size = |segment: &Segment| segment.bytes.div_ceil(BLOCK_BYTES as u64);
+        let all = all.iter().map(size).fold(0, u64::saturating_add);
+        // A round that empties no segment can't be cut down. It needs a budget only if it might keep the reserve.
+        if segments.is_empty() && (entries <= all || output.files.io.room_to_keep().await.is_none()) {
+            return Ok(Budget::UNLIMITED);
         }
-        let oldest = segments[0].file;
-        budget(Some(Set::from_iter([oldest])), Need::Holes(holes(output.files, volume, map, oldest).await?), free)
+        let free = Free::ask(output.files).await;
+        let budget = |only, need: Need, given_back| {
+            let surplus = match free.filter(|_| need.blocks() > 0) {
+                Some(free) if !free.takes(need.blocks(), given_back) => return Err(Error::Full),
+                free => free.map(|free| free.blocks - need.blocks()),
+            };
+            Ok(Budget { only, need, given_back, surplus, unasked: 0 })
+        };
+        let Some(half) = free.map(Free::half).filter(|half| !half.takes(entries, all)) else {
+            return budget(None, Need::AtMost(entries), all);
+        };
+        if segments.is_empty() {
+            return budget(None, Need::Holes(holes(output.files, volume, map, |_| true).await?), all);
+        }
+        let live = sum_by_segment(output, map, |_| 1).await?;
+        let (mut fitting, mut need, mut given_back) = (Set::default(), 0, 0u64);
+        segments.sort_by_key(|segment| segment.born);
+        for segment in &segments {
+            let with_it = (need + live.get(&segment.file).unwrap_or(&0), given_back.saturating_add(size(segment)));
+            if half.takes(with_it.0, with_it.1) {
+                (need, given_back) = with_it;
+                fitting.insert(segment.file);
+            }
+        }
+        if !fitting.is_empty() {
+            return budget(Some(fitting), Need::AtMost(need), given_back);
+        }
+        let oldest = segments[0];
+        let holes = holes(output.files, volume, map, |file| file == oldest.file).await?;
+        budget(Some(Set::from_iter([oldest.file])), Need::Holes(holes), size(oldest))
     }
 
     /// The most blocks that the next group may have. It fails once others have taken half of what was left over, which
@@ -82,7 +109,9 @@ impl Budget {
         let step = LEAST_STEP_BLOCKS.max(surplus / STEPS);
         if self.unasked >= step {
             self.unasked = 0;
-            if free_blocks(files).await.is_some_and(|free| free < self.need.blocks() + surplus / 2) {
+            let need = self.need.blocks();
+            let is_enough = |free: Free| free.blocks >= need + surplus / 2 && free.takes(need, self.given_back);
+            if !Free::ask(files).await.is_none_or(is_enough) {
                 return Err(Error::Full);
             }
         }
@@ -101,17 +130,41 @@ impl Budget {
     }
 }
 
-async fn free_blocks(files: Files<'_, impl Io>) -> Option<u64> {
-    let Ok(FolderReply::Room(room)) = files.io.folder(FolderOp::Room, files.purpose).await else { return None };
-    Some(room.usable_bytes() / BLOCK_BYTES as u64)
+#[derive(Clone, Copy)]
+struct Free {
+    blocks: u64,
+    /// Those of them that needn't be given back.
+    to_keep: u64,
 }
 
-/// The segment's live blocks for which the volume is known to have no room yet. A LUN or a thick file has none.
-async fn holes(files: Files<'_, impl Io>, volume: &Volume, map: &Map, segment: FileId) -> Result<Set<BlockAddr>> {
+impl Free {
+    async fn ask(files: Files<'_, impl Io>) -> Option<Free> {
+        let Ok(FolderReply::Room(room)) = files.io.folder(FolderOp::Room, files.purpose).await else { return None };
+        let bytes = room.usable_bytes();
+        let to_keep = if bytes < 2 * Reserve::SCARCE_BYTES { files.io.room_to_keep().await } else { None };
+        Some(Free { blocks: bytes / BLOCK_BYTES as u64, to_keep: to_keep.unwrap_or(bytes) / BLOCK_BYTES as u64 })
+    }
+
+    fn half(self) -> Free {
+        Free { blocks: self.blocks / 2, to_keep: self.to_keep / 2 }
+    }
+
+    fn takes(self, need: u64, given_back: u64) -> bool {
+        need <= self.blocks && need.saturating_sub(given_back) <= self.to_keep
+    }
+}
+
+/// These segments' live blocks for which the volume is known to have no room yet. A LUN or a thick file has none.
+async fn holes(
+    files: Files<'_, impl Io>,
+    volume: &Volume,
+    map: &Map,
+    is_meant: impl Fn(FileId) -> bool,
+) -> Result<Set<BlockAddr>> {
     let (mut holes, mut scan) = (Set::default(), map.scan(0..BlockAddr::MAX));
     let (mut hole_end, mut known_end) = (0, 0);
     while let Some(extents) = scan.next_written(files).await? {
-        let own = extents.iter().filter(|extent| extent.content.slot().is_some_and(|slot| slot.file == segment));
+        let own = extents.iter().filter(|extent| extent.content.slot().is_some_and(|slot| is_meant(slot.file)));
         for address in own.map(|extent| extent.range.start) {
             if address >= known_end {
                 hole_end = files.io.end_of_hole(volume, address).await;

@@ -98,7 +98,10 @@ async fn write_round<I: Io>(
 
     let entries = layers[replaced.clone()].iter().map(|layer| layer.entries).sum();
     let segments = if scope == Scope::All { emptied_by(pass, view) } else { Vec::new() };
-    let mut budget = Budget::new(output, volume, segments.clone(), &map, entries).await?;
+    let mut budget = match scope {
+        Scope::All => Budget::new(output, volume, &view.0.checkpoint.segments, segments.clone(), &map, entries).await?,
+        Scope::Trims => Budget::UNLIMITED,
+    };
     let only = if scope == Scope::All { budget.only.take() } else { Some(Set::default()) };
     let (mut scan, mut layer) = (map.scan(0..BlockAddr::MAX), LayerBuilder::new(output, Some(&map)));
     let mut round = Round {
