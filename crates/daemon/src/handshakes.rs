@@ -259,16 +259,17 @@ impl Handshakes {
         self.heard = heard;
         self.heard.note();
         sockets.await_departed_clients(&export).await;
-        let (socket, was_reader) = (Arc::new(socket.into_std()?), self.users.was_reader(process, &export));
+        let (socket, earlier_token) = (Arc::new(socket.into_std()?), self.users.earlier_token(process, &export));
         let mut look_up = Box::pin(self.open(&export));
-        let early = match was_reader {
+        let early = match earlier_token {
             Some(_) => tokio::time::timeout(ANSWER_FRONT_END_WITHIN, &mut look_up).await.ok(),
             None => Some((&mut look_up).await),
         };
         let early = early.transpose().map_err(io::Error::other)?;
-        let read_only = early.as_ref().map_or(was_reader == Some(true), |(info, _)| info.read_only);
+        let token = early.as_ref().map_or(earlier_token.flatten(), |(_, opened)| opened.access.token());
+        let (read_only, open_logs) = (token.is_none(), token.map(|token| sockets.open_logs(token)));
         let name = vhost_sockets::name_in(&export);
-        let disk = Disk { name: name.into(), size_bytes: None, read_only, serial: name.into() };
+        let disk = Disk { name: name.into(), size_bytes: None, read_only, serial: name.into(), open_logs };
         let finder = process.process.map(finder_of_private_mappings);
         let mut device = Box::new(Device::new(socket.clone(), disk, Box::new(vhost_sockets::start_standby), finder)?);
         let may_have_grown = sockets.note_client(&export, &socket, process, device.messenger());

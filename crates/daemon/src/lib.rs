@@ -64,6 +64,7 @@ pub use keeper::find_etcd;
 pub use lost_indexes::MendIndex;
 pub use machine_memory::check as check_memory;
 pub use users::{disk_open_here, holders_here, token_open_here};
+pub use vhost_sockets::open_logs_here;
 
 use anyhow::Context;
 use blockpool_array::MOST_FILE_THREADS;

@@ -6,11 +6,11 @@
 use super::access::{self, Transport};
 use super::listeners::listen_unix;
 use super::users::LocalClient;
-use blockpool_block::{DiskRecord, HostId, Map};
+use blockpool_block::{DiskRecord, HostId, Map, Token};
 use blockpool_cluster::etcd::{Etcd, EtcdError, Named};
 use blockpool_cluster::socket::has_hung_up;
 use blockpool_cluster::vhost_paths::{export_at, folder_beside, socket_of};
-use blockpool_vhost::{Messenger, SERIAL_BYTES};
+use blockpool_vhost::{Messenger, OpenLogs, SERIAL_BYTES};
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
@@ -117,6 +117,10 @@ impl VhostSockets {
         may_have_grown
     }
 
+    pub fn open_logs(&self, token: Token) -> OpenLogs {
+        open_logs_here(&self.nbd_socket, token)
+    }
+
     pub fn note_record(&self, disk: &DiskRecord) {
         let offers = self.offers();
         let own = offers.iter().filter(|(export, _)| name_in(export) == &*disk.name);
@@ -184,6 +188,11 @@ impl Client {
     fn is_connected(&self) -> bool {
         self.socket.strong_count() > 0
     }
+}
+
+/// They show, with no daemon, whether the migration of this token's VM has lost some of its memory.
+pub fn open_logs_here(nbd_socket: &Path, token: Token) -> OpenLogs {
+    OpenLogs(nbd_socket.with_added_extension("migrating").join(token.to_string()))
 }
 
 /// The disk's or the image's.

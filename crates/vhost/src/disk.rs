@@ -1,5 +1,6 @@
 //! What a guest is told of its disk.
 
+use crate::open_logs::OpenLogs;
 use std::mem::offset_of;
 use virtio_bindings::virtio_blk::*;
 use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
@@ -23,6 +24,8 @@ pub struct Disk {
     pub read_only: bool,
     /// The guest sees its first [`SERIAL_BYTES`].
     pub serial: String,
+    /// For a writer.
+    pub open_logs: Option<OpenLogs>,
 }
 
 impl Disk {

@@ -13,6 +13,7 @@ mod marks;
 mod memory;
 mod messages;
 mod news;
+mod open_logs;
 mod request;
 mod ring;
 mod standby;
@@ -25,6 +26,7 @@ pub use disk::{Disk, SERIAL_BYTES};
 pub use mapping::has_mapped_memory;
 pub use memory::{FindPrivateMappings, PrivateMapping};
 pub use news::Messenger;
+pub use open_logs::OpenLogs;
 pub use request::{Kind, Request, Tag};
 pub use standby::{StartStandby, stand_by};
 

@@ -9,12 +9,15 @@ use crate::disk::MAX_RINGS;
 use crate::invalid;
 use crate::marks::Marks;
 use crate::messages::{Inbox, Message, encode, post, send_with_files};
+use crate::open_logs::{OpenLog, OpenLogs};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use vhost::vhost_user::message::{
@@ -39,6 +42,7 @@ type Question = [u64; 3];
 /// The device's end. The standby takes over when this is dropped, unless it has been dismissed.
 pub struct Notes {
     file: File,
+    open_log: Option<OpenLog>,
     _lifeline: UnixStream,
 }
 
@@ -50,6 +54,7 @@ impl Notes {
         (log, log_file): (&VhostUserLog, &OwnedFd),
         first_pages: Range<u64>,
         used_indexes: impl Iterator<Item = u16>,
+        open_logs: Option<&OpenLogs>,
     ) -> io::Result<Notes> {
         let file = File::from(memfd_create("standby", MemfdFlags::CLOEXEC)?);
         let mut content = Vec::from_iter(used_indexes.flat_map(u16::to_ne_bytes));
@@ -57,12 +62,19 @@ impl Notes {
         file.write_all_at(&content, 0)?;
         let (lifeline, far_end) = UnixStream::pair()?;
         let choices = (first_pages.end - first_pages.start).clamp(1, PROBE_PAGES);
-        let probe_page = first_pages.start + rustix::fs::fstat(&file)?.st_ino % choices;
-        let body = [log.as_slice(), &features.to_ne_bytes(), &probe_page.to_ne_bytes()].concat();
+        let number = rustix::fs::fstat(&file)?.st_ino;
+        let probe_page = first_pages.start + number % choices;
+        let open_log = open_logs.and_then(|it| {
+            it.add(number).inspect_err(|error| tracing::warn!(%error, "can't note a migration's log")).ok()
+        });
+        let path = open_log.as_ref().map_or(&[][..], |it| it.path.as_os_str().as_bytes());
+        let body = [log.as_slice(), &features.to_ne_bytes(), &probe_page.to_ne_bytes(), path].concat();
         let orders = encode(FrontendReq::SET_LOG_BASE, VhostUserHeaderFlag::empty(), &body);
-        send_with_files(&lifeline, &orders, &[front_end.as_fd(), log_file.as_fd(), file.as_fd()])?;
+        let lock = open_log.as_ref().map(|it| it.file.as_fd());
+        let files = Vec::from_iter(lock.into_iter().chain([front_end.as_fd(), log_file.as_fd(), file.as_fd()]));
+        send_with_files(&lifeline, &orders, &files)?;
         start(far_end)?;
-        Ok(Notes { file, _lifeline: lifeline })
+        Ok(Notes { file, open_log, _lifeline: lifeline })
     }
 
     /// Call it before the guest's is changed. QEMU takes one that is ahead for an open request, and refuses one that lags.
@@ -77,6 +89,7 @@ impl Notes {
     }
 
     pub fn dismiss(self) -> io::Result<()> {
+        self.open_log.iter().for_each(OpenLog::settle);
         self.file.write_all_at(&[1], DISMISSED_OFFSET)
     }
 }
@@ -102,6 +115,7 @@ pub struct Standby {
     features: u64,
     notes: File,
     marks: Marks,
+    open_log: Option<OpenLog>,
     /// The front end has given the migration up, and will never read the log.
     is_cancelled: bool,
 }
@@ -113,10 +127,12 @@ impl Standby {
         let (notes, log_file, socket) = (orders.take_file()?.into(), orders.take_file()?, orders.take_file()?);
         let (log, features) = (orders.value()?, orders.value_at(size_of::<VhostUserLog>())?);
         let probe_page = orders.value_at(size_of::<VhostUserLog>() + size_of::<u64>())?;
+        let path = OsStr::from_bytes(&orders.body[size_of::<VhostUserLog>() + 2 * size_of::<u64>()..]);
+        let open_log = orders.files.pop().map(|file| OpenLog { path: path.into(), file: file.into() });
         io::copy(&mut lifeline, &mut io::sink())?;
         let (inbox, is_cancelled) = Default::default();
         let marks = Marks::new(log, log_file, probe_page)?;
-        let mut standby = Standby { socket, inbox, features, notes, marks, is_cancelled };
+        let mut standby = Standby { socket, inbox, features, notes, marks, open_log, is_cancelled };
         if standby.note::<u8>(DISMISSED_OFFSET)? != 0 {
             return Ok(None);
         }
@@ -128,10 +144,16 @@ impl Standby {
     pub fn attend(mut self) -> io::Result<Option<Standby>> {
         match self.inbox.receive(&self.socket) {
             Ok(Some(message)) => self.answer(question_of(&message))?,
-            Ok(None) if self.is_cancelled || self.marks.have_been_read()? => return Ok(None),
+            Ok(None) if self.is_cancelled || self.marks.have_been_read()? => {
+                self.open_log.iter().for_each(OpenLog::settle);
+                return Ok(None);
+            }
             Ok(None) => {}
             Err(error) if error.kind() == ErrorKind::InvalidData => self.inbox = Inbox::default(),
-            Err(_) => return Ok(None),
+            Err(_) => {
+                self.open_log.iter().for_each(OpenLog::forget);
+                return Ok(None);
+            }
         }
         Ok(Some(self))
     }
@@ -143,6 +165,8 @@ impl Standby {
         let body: Vec<u8> = match kind {
             GET_FEATURES => self.features.to_ne_bytes().into(),
             GET_VRING_BASE => {
+                // QEMU reads the log as soon as it has this answer.
+                self.open_log.iter().for_each(OpenLog::settle);
                 let ring = word as u8;
                 let used_index: u16 = self.note(2 * u64::from(ring))?;
                 VhostUserVringState::new(ring.into(), used_index.into()).as_slice().into()

@@ -1,7 +1,7 @@
 //! A front end and its guest, for tests and the fuzzer. It panics where a real one would report an error.
 
 use crate::messages::{encode, send_with_files};
-use crate::{Device, Disk, FindPrivateMappings};
+use crate::{Device, Disk, FindPrivateMappings, OpenLogs};
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{MemfdFlags, memfd_create};
 use std::fs::File;
@@ -39,6 +39,7 @@ pub struct Guest {
     pub lifelines: Arc<Mutex<Vec<UnixStream>>>,
     /// What its next device is made with.
     pub size_bytes: Option<u64>,
+    pub open_logs: Option<OpenLogs>,
     pub find_private_mappings: Option<FindPrivateMappings>,
 }
 
@@ -52,6 +53,7 @@ impl Default for Guest {
             socket: None,
             lifelines: Arc::default(),
             size_bytes: Some(DISK_BYTES),
+            open_logs: None,
             find_private_mappings: None,
         }
     }
@@ -63,7 +65,13 @@ impl Guest {
         let (ours, theirs) = UnixStream::pair().unwrap();
         ours.set_nonblocking(true).unwrap();
         self.socket = Some(ours);
-        let disk = Disk { name: "disk".into(), size_bytes: self.size_bytes, read_only, serial: "serial".into() };
+        let disk = Disk {
+            name: "disk".into(),
+            size_bytes: self.size_bytes,
+            read_only,
+            serial: "serial".into(),
+            open_logs: self.open_logs.clone(),
+        };
         let (features, user) = (disk.features(), |address| USER_ADDRESS + address);
         let lifelines = self.lifelines.clone();
         let start_standby = Box::new(move |lifeline| {

@@ -44,6 +44,14 @@ pub async fn run(
             ensure!(print::text(&uri), "the URI can't be printed");
         }
         AttachmentCommand::Handover { disk, token: Some(source), .. } => {
+            ensure!(
+                config
+                    .host
+                    .iter()
+                    .all(|host| blockpool_daemon::open_logs_here(&host.nbd_socket, source).lost().is_empty()),
+                "the daemon and the standby of disk {disk} were killed during a migration, so the destination's memory may be \
+                 stale; end the destination, and detach its token"
+            );
             operator.handover_from_source(&disk, source).await?
         }
         AttachmentCommand::Handover { disk, to, .. } => {

@@ -3,10 +3,12 @@
 use super::admission::GUESSED_VERSION;
 use super::domain::{Domain, Layer, Uuid};
 use super::files::Files;
+use super::lost_logs::has_lost_log;
 use super::notes::{Restored, Stage};
 use super::save_file::{identity_of, stamp_for_unstamped};
 use super::stamp::{SaveNames, Stamp};
 use super::wanted::Wanted;
+use crate::manager::background::log;
 use crate::manager::ending::end_each;
 use crate::manager::ledger::{Held, Step};
 use crate::manager::site::Site;
@@ -66,7 +68,16 @@ pub async fn release(site: &Site, domain: &Domain, files: &Files, reason: &str) 
     let has_crashed = matches!(reason, "unknown" | "crashed" | "daemon");
     let ends_reservation = !has_crashed || was_saving || site.has_outgrown_restore(domain).unwrap_or(true);
     let drops_versions = keeps_memory && site.shared_by(domain).is_empty() || reason == "-" && !was_saving;
+    let is_stale = reason == "migrated" && has_lost_log(site, &domain.uuid);
+    if is_stale {
+        log(&format!(
+            "VM {} has migrated after its daemon and a standby were killed, so its memory may be stale and its disks are \
+             not handed over; destroy it, and start it afresh",
+            domain.uuid
+        ));
+    }
     let step = |held: &Held| match step_for(site, domain, held, reason, name_of_save(held)) {
+        Step::Handover if is_stale => Step::Detach,
         Step::Part(mut parting) => {
             if parting.may_be_saved && was_saving {
                 parting.marks.saved = Some(true);

@@ -13,6 +13,7 @@ mod early_snapshots;
 mod files;
 mod hook;
 mod lineage;
+mod lost_logs;
 mod newcomers;
 mod notes;
 mod pin;

@@ -75,6 +75,18 @@ pub fn is_migrating_away(vm: &Uuid) -> Result<bool, VirshError> {
     Ok(run(&["domjobinfo", "--domain", vm], "")?.contains("Outgoing migration"))
 }
 
+/// At the migration's present speed. It takes less if pages are empty. None if libvirt doesn't say.
+pub fn seconds_left_to_migrate(vm: &Uuid) -> Result<Option<u64>, VirshError> {
+    let stats = run(&["domjobinfo", "--rawstats", "--domain", vm], "")?;
+    let stat = |name| stats.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<u64>().ok());
+    // A speed of zero, as at the start, is left out.
+    Ok(stat("memory_remaining:").map(|bytes| bytes / stat("memory_bps:").unwrap_or(0).max(1)))
+}
+
+pub fn abort_job(vm: &Uuid) -> Result<(), VirshError> {
+    run(&["domjobabort", "--domain", vm], "").map(drop)
+}
+
 /// Unlike the UUID, it names only this run of the VM.
 pub fn id_of_run(vm: &Uuid) -> Result<String, VirshError> {
     run(&["domid", "--domain", vm], "")

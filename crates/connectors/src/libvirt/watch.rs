@@ -64,6 +64,7 @@ pub async fn watch(config: &Path, vm: &Uuid, root: &Path, number: u64, may_be_in
     let site = Site::load(config, Manager::Libvirt)?;
     let _lock = site.ledger.begin_watching(number)?;
     super::vouching::start(Site::load(config, Manager::Libvirt)?, vm.clone(), root.into())?;
+    super::lost_logs::start(Site::load(config, Manager::Libvirt)?, vm.clone())?;
     let mut watcher = Watcher {
         site: &site,
         vm,

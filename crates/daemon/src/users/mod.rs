@@ -193,11 +193,11 @@ impl Users {
             .max()
     }
 
-    /// Whether this client could only read this export when it last had it. None if it is not known to have had it.
-    pub fn was_reader(&self, client: LocalClient, export: &str) -> Option<bool> {
+    /// The token, if any, with which this client last had this export. None if it is not known to have had it.
+    pub fn earlier_token(&self, client: LocalClient, export: &str) -> Option<Option<Token>> {
         let is_its =
             |note: &&Note| (note.process, note.hidden, &*note.export) == (client.process, client.hidden, export);
-        let known = self.state().users.values().map(|it| &it.note).find(is_its).map(|note| note.token.is_none());
+        let known = self.state().users.values().map(|it| &it.note).find(is_its).map(|note| note.token);
         known.filter(|_| client != LocalClient::default())
     }
 

@@ -128,7 +128,17 @@ impl Device {
     fn set_log(&mut self, log: &VhostUserLog, file: &OwnedFd) -> io::Result<()> {
         let (features, indexes) = (self.offered_features(), self.queues.iter().map(Queue::used_index));
         let pages = self.memory.first_pages();
-        let standby = || Notes::start_standby(&self.start_standby, &self.socket, features, (log, file), pages, indexes);
+        let standby = || {
+            Notes::start_standby(
+                &self.start_standby,
+                &self.socket,
+                features,
+                (log, file),
+                pages,
+                indexes,
+                self.disk.open_logs.as_ref(),
+            )
+        };
         let log = Log::new(log, file, standby)?;
         self.reply(FrontendReq::SET_LOG_BASE, &[0; 8])?;
         self.drop_log()?;

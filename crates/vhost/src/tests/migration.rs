@@ -1,9 +1,9 @@
 //! Devices that end amid a migration, under a front end that treats its log as QEMU does.
 
 use super::{LOG_ALL, submit_reads, take_all};
-use crate::Device;
 use crate::standby::Standby;
 use crate::testing::*;
+use crate::{Device, OpenLogs};
 use std::fs::File;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
@@ -20,7 +20,10 @@ struct Migration {
 impl Migration {
     /// Of a guest that has three open reads. Its first pass has copied every page.
     fn begin() -> (Migration, Device, Vec<crate::Request>) {
-        let mut guest = Guest::default();
+        Migration::of(Guest::default())
+    }
+
+    fn of(mut guest: Guest) -> (Migration, Device, Vec<crate::Request>) {
         let mut device = guest.connect(false);
         submit_reads(&guest, 3);
         let (open, destination) = (take_all(&mut device), guest.get(0, MEMORY_BYTES as usize));
@@ -142,4 +145,26 @@ fn the_next_device_has_all_pages_sent_again_since_a_standby_may_have_been_killed
     migration.send_log(&mut device);
     migration.pass();
     assert!(migration.is_whole());
+}
+
+#[test]
+fn a_log_counts_as_lost_from_the_end_of_both_processes_until_a_later_one_has_been_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let logs = OpenLogs(folder.path().join("token"));
+    let (mut migration, device, _) = Migration::of(Guest { open_logs: Some(logs.clone()), ..Guest::default() });
+    drop(device);
+    let standby = migration.take_over();
+    assert!(logs.lost().is_empty());
+    drop(standby);
+    assert!(!logs.has_living());
+    assert_eq!((logs.lost().len(), OpenLogs(folder.path().join("other")).lost().len()), (1, 0));
+
+    let mut device = migration.guest.connect(false);
+    migration.send_log(&mut device);
+    drop(device);
+    let standby = attend(migration.take_over());
+    assert!(logs.lost().len() == 1 && logs.has_living());
+    migration.pass();
+    assert!(attend(standby).is_none());
+    assert_eq!(folder.path().read_dir().unwrap().count(), 0);
 }
