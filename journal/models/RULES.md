@@ -85,7 +85,8 @@ Each change is a takeover (S6). The plain name is always read-only.
 **A2. Attach** makes a new token current, and removes all others. It returns after step 4. Unless forced, it is refused while any token has a live connection; safety doesn't depend on that test.
 Each VM start needs one. Reopen, restore, revert and reset remove all tokens.
 A restore of saved memory only **reserves** its token: the head's last writer stays that memory, and a restore is refused unless it is. A takeover whose sealed log has a write that its epoch didn't inherit makes the
-reserved token the last writer in its own rename, and judges its command again after that.
+reserved token the last writer in its own rename, and judges its command again after that. A boot on a disk that is marked saved reserves its token too.
+From floor 2 the same rename notes any current token's write (**A7**, which no model checks). An undo of a start is then refused, and so is a handover to the incoming token if its wait was noted before.
 
 **A3. Handshake.** Accept it only on the token's host, and bind the connection to that token for good. Nothing is written to the head.
 After `attach --as NAME` the export is the constant `DISK@NAME`. It works only at the Unix socket, and means that host's token at the moment of the handshake.

@@ -71,11 +71,24 @@ pub enum AttachmentChange {
     /// The same, if this one is incoming (A6).
     HandoverTo(Token),
     /// Like a `Save`, for a start whose guest has never had the disk. The disk also gets its earlier version back, so that
-    /// its pinned names hold again. It needs floor 2.
+    /// its pinned names hold again. It is refused if the token has written (A7), and needs floor 2.
     Undo { token: Token, last_writer: Token, version: Token },
+    /// Leaves the attachments as they are. If this one is incoming, its migration has come at least so far. It needs floor 2.
+    Note(Token, Migration),
 }
 
-/// Why an attachment can't be added.
+/// What is known of the writes of an incoming token and its source (A7). It only ever advances.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Migration {
+    #[default]
+    Begun,
+    /// A write of the destination has waited for the handover, so the source should have stopped.
+    DestinationWaits,
+    /// The source has written since.
+    SourceHasRun,
+}
+
+/// Why the attachments can't be changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("it has the incoming attachment {} already", .0.token)]
@@ -88,6 +101,10 @@ pub enum Refusal {
     OtherSource(Attachment),
     #[error("it has had another writer since the VM's memory was saved")]
     ChangedSince,
+    #[error("the start that was to be undone has written to it")]
+    HasWritten,
+    #[error("the source has written to it since the destination's writes began to wait")]
+    SourceHasRun,
 }
 
 impl AttachmentChange {
@@ -99,7 +116,7 @@ impl AttachmentChange {
             | Resume { attachment, .. }
             | Reserve { attachment, .. }
             | AttachIncoming { attachment, .. } => Some(attachment),
-            Detach(_) | Retire(_) | Save { .. } | Undo { .. } | HandoverFrom(_) | HandoverTo(_) => None,
+            Detach(_) | Retire(_) | Save { .. } | Undo { .. } | HandoverFrom(_) | HandoverTo(_) | Note(..) => None,
         }
     }
 }
@@ -125,7 +142,7 @@ impl Attachments {
     /// The attachments after a change. A change that has been made, or whose token is gone, leaves them as they are.
     pub fn after(self, change: AttachmentChange) -> Result<Attachments, Refusal> {
         use AttachmentChange::{
-            Attach, AttachIncoming, Detach, HandoverFrom, HandoverTo, Reserve, Resume, Retire, Save, Undo,
+            Attach, AttachIncoming, Detach, HandoverFrom, HandoverTo, Note, Reserve, Resume, Retire, Save, Undo,
         };
         let (Attach(Attachment { token, .. })
         | Resume { attachment: Attachment { token, .. }, .. }
@@ -133,6 +150,7 @@ impl Attachments {
         | Reserve { attachment: Attachment { token, .. }, .. }
         | Save { token, .. }
         | Undo { token, .. }
+        | Note(token, _)
         | Detach(token)
         | Retire(token)
         | HandoverFrom(token)

@@ -1,19 +1,21 @@
-//! Notices that a migration's source has run on while its destination's writes wait here (A5).
+//! Notes in a disk's head that a migration's writes wait here, so that the log shows if its source runs on (A7).
 //!
-//! Only the source's daemon knows when it last wrote. An operator hands over by hand just when that is gone, so etcd is
-//! told while it still answers.
+//! Until that note, and below floor 2, only the source's daemon knows when it last wrote. An operator hands over by hand just
+//! when that is gone, so it is asked while it still answers.
 
 use super::mailbox::{Event, Mailbox};
-use blockpool_block::{DiskId, Standing, Token, VolumeName};
+use blockpool_block::{AttachmentChange, DiskId, Migration, Standing, Token, VolumeName};
 use blockpool_cluster::etcd::Etcd;
 use blockpool_cluster::links::HostClient;
 use blockpool_cluster::tls::Credentials;
-use blockpool_disk::DiskStatus;
+use blockpool_disk::{Command, DiskStatus, MarkChange};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A handover takes about 0.3 s, and the note's takeover would only hold it up.
+const NOTE_AFTER: Duration = Duration::from_millis(500);
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 
 pub struct Migrations {
@@ -29,17 +31,34 @@ impl Migrations {
             sleep(LOOK_EVERY).await;
             let status =
                 self.mailbox.ask(Event::Snapshot).await?.status.host.disks.into_iter().find(|it| it.id == disk)?;
-            if status.head.as_ref()?.attachments.standing(incoming) != Standing::Incoming
+            let head = status.head.as_ref()?;
+            if head.attachments.standing(incoming) != Standing::Incoming
                 || !status.connections.contains(&Some(incoming))
             {
                 return None;
             }
-            if timeout(ANSWER_WITHIN, self.has_source_run(&name, &status, incoming)).await == Ok(Some(true))
-                && self.etcd.note_outrun(disk, incoming).await.is_ok()
-            {
+            let is_late = |(waiter, waited): &(Token, Duration)| *waiter == incoming && *waited >= NOTE_AFTER;
+            let note_wait = async {
+                if head.migration == Migration::Begun && status.waiting_for_handover.iter().any(is_late) {
+                    self.note(disk, incoming, Migration::DestinationWaits).await;
+                }
+            };
+            let note_run = async {
+                timeout(ANSWER_WITHIN, self.has_source_run(&name, &status, incoming)).await == Ok(Some(true))
+                    && self.etcd.note_outrun(disk, incoming).await.is_ok()
+                    && self.note(disk, incoming, Migration::SourceHasRun).await
+            };
+            if tokio::join!(note_wait, note_run).1 {
                 return Some(());
             }
         }
+    }
+
+    /// Says whether it has succeeded.
+    async fn note(&self, disk: DiskId, incoming: Token, migration: Migration) -> bool {
+        let change = AttachmentChange::Note(incoming, migration);
+        let command = Command::ChangeAttachments { change, marks: MarkChange::NONE, seen: 0 };
+        matches!(timeout(ANSWER_WITHIN, self.mailbox.command(disk, command)).await, Ok(Some(Ok(_))))
     }
 
     /// The source is asked after the wait was measured, so a slow answer raises no false alarm.

@@ -40,15 +40,24 @@ impl Message {
 
 /// The first level that can read this message of the log, with all that is nested in it.
 fn level_of(message: &blockpool_disk::Message) -> u32 {
-    use blockpool_block::AttachmentChange::Undo;
+    use blockpool_block::AttachmentChange::{Note, Undo};
     use blockpool_block::FolderOp::{CreateFrom, Find};
-    use blockpool_disk::message::{Errand, Message as Log, Question};
+    use blockpool_block::Refusal;
+    use blockpool_disk::CommandError;
+    use blockpool_disk::message::{Answer, Errand, Message as Log, Question};
     match message {
         // No host asks another for these yet.
         Log::Ask { question: Question::Errand(Errand::Folder(CreateFrom { .. } | Find { .. })), .. } => {
             Release::FIRST_LEVEL + 1
         }
-        Log::Ask { question: Question::ChangeAttachments { change: Undo { .. }, .. }, .. } => Release::FIRST_LEVEL + 1,
+        Log::Ask { question: Question::ChangeAttachments { change: Undo { .. } | Note(..), .. }, .. } => {
+            Release::FIRST_LEVEL + 1
+        }
+        Log::Answer { answer: Answer::Changed(result), .. }
+            if matches!(**result, Err(CommandError::Refused(Refusal::HasWritten | Refusal::SourceHasRun))) =>
+        {
+            Release::FIRST_LEVEL + 1
+        }
         Log::Append(..)
         | Log::Mark { .. }
         | Log::Held(..)

@@ -4,7 +4,7 @@
 //! and its hosts. Only the host that they ask touches the array.
 
 use crate::Operator;
-use crate::attachments::in_use::{ANSWER_TO_START_WITHIN, InUse};
+use crate::attachments::in_use::{ANSWER_TO_START_WITHIN, InUse, source_has_run};
 use crate::disks::list::DiskState;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_block::{Attachment, AttachmentChange, DiskRecord, Refusal, Token};
@@ -221,7 +221,12 @@ impl Operator {
         match self.command(&record, Command::ChangeAttachments { change, marks: Default::default(), seen: 0 }).await? {
             Ok(Outcome::Done(head)) => Ok(Some(head)),
             Ok(_) | Err(CommandError::Deleted) => Ok(None),
-            Err(error) => bail!("a host has refused to change the attachments of disk {disk}: {error}"),
+            Err(error) => match (&error, change) {
+                (CommandError::Refused(Refusal::SourceHasRun), AttachmentChange::HandoverTo(token)) => {
+                    bail!(source_has_run(disk, token))
+                }
+                _ => bail!("a host has refused to change the attachments of disk {disk}: {error}"),
+            },
         }
     }
 }
@@ -235,6 +240,7 @@ fn explain(disk: &str, refusal: Refusal) -> String {
         Refusal::SameExport => "give the destination another name with --as".into(),
         Refusal::OtherSource(_) => "that copy has lost the disk, so see `blockpool disk list` and end it".into(),
         Refusal::ChangedSince => "discard that memory, and start the VM afresh".into(),
+        Refusal::HasWritten | Refusal::SourceHasRun => return refusal.to_string(),
     };
     format!("{refusal}; {remedy}")
 }

@@ -79,10 +79,7 @@ impl Operator {
         if is_incoming && self.etcd.is_outrun(record.id, token).await?
             || rows.iter().flat_map(|row| &row.attachments).any(|it| it.token == token && it.source_has_run)
         {
-            bail!(
-                "the source has written to disk {disk} since the destination's writes began to wait, and those would land \
-                 on newer data; end the destination and run `blockpool disk detach {disk} {token}`"
-            );
+            bail!(source_has_run(disk, token));
         }
         Ok(())
     }
@@ -175,6 +172,13 @@ impl Operator {
             )),
         })
     }
+}
+
+pub(super) fn source_has_run(disk: &str, incoming: Token) -> String {
+    format!(
+        "the source has written to disk {disk} since the destination's writes began to wait, and those would land on newer \
+         data; end the destination and run `blockpool disk detach {disk} {incoming}`"
+    )
 }
 
 impl InUse {

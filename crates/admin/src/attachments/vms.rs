@@ -2,7 +2,7 @@
 
 use crate::{Event, Operator};
 use anyhow::{Result, bail, ensure};
-use blockpool_block::{AttachmentChange, Standing, Token};
+use blockpool_block::{AttachmentChange, Refusal, Standing, Token};
 use blockpool_cluster::etcd::{Named, Saver, Versions};
 use blockpool_cluster::pins::{Pin, is_plain, pinned_disk, version_of};
 use blockpool_disk::{Command, CommandError, Head, MarkChange, VmMarks};
@@ -26,6 +26,9 @@ pub struct Parting {
     #[serde(default)]
     pub version: Option<Token>,
     pub marks: MarkChange,
+    /// It undoes a start whose guest may have run after all. If the token has written, it is only retired (A7).
+    #[serde(default)]
+    pub unless_written: bool,
     /// The manager doesn't know. A disk with auto-reset then counts as saved, since its VM's next boot resets it anyway.
     pub may_be_saved: bool,
     /// The guest has run, so no earlier save is given back, even if the disk shows no write.
@@ -71,10 +74,14 @@ impl Operator {
             self.forget_save(&Saver::Disk(self.disk(disk).await?.id)).await?;
         }
         self.change_by_head(disk, |head| {
+            let has_written = head.is_written_by(token);
+            let parting = if has_written && parting.unless_written { Parting::default() } else { parting };
             let saved = parting.marks.saved.or((parting.may_be_saved && head.switches.auto_reset).then_some(true));
             // A reserved token becomes the last writer in this very rename, if it has written.
             let is_last = [head.attachments.last_writer, head.reserved()].contains(&Some(token));
-            let change = match (parting.last_writer, parting.version.filter(|_| head.stored_version.is_some())) {
+            let version = parting.version.or(parting.unless_written.then_some(token));
+            let change = match (parting.last_writer, version.filter(|_| head.stored_version.is_some() && !has_written))
+            {
                 (earlier, Some(version)) => {
                     AttachmentChange::Undo { token, last_writer: earlier.unwrap_or(token.retired()), version }
                 }
@@ -192,7 +199,7 @@ impl Operator {
                 .await?
             {
                 Ok(_) | Err(CommandError::Deleted) => return Ok(()),
-                Err(CommandError::Overtaken) => {}
+                Err(CommandError::Overtaken | CommandError::Refused(Refusal::HasWritten)) => {}
                 Err(error) => bail!("a host has refused to change the attachments of disk {disk}: {error}"),
             }
         }

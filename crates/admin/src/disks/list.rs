@@ -358,8 +358,8 @@ fn attachment_rows(disk: &str, head: &Head, reports: &Reports, survey: &Survey) 
         let waited = waits.filter(|(waiter, _)| *waiter == token).map(|(_, waited)| *waited).max();
         let (host, waiting_seconds) = (survey.name_of(host), waited.map(|waited| waited.as_secs_f64()));
         // The two hosts may have answered that far apart.
-        let source_has_run =
-            waited.zip(since_last_write).is_some_and(|(waited, since)| since + SURVEY_TIMEOUT < waited);
+        let source_has_run = head.has_source_run(token)
+            || waited.zip(since_last_write).is_some_and(|(waited, since)| since + SURVEY_TIMEOUT < waited);
         AttachmentRow { token, host, state, multi_conn, named: name.is_some(), waiting_seconds, source_has_run }
     };
     let current = head.attachments.current.map(|it| row(it, AttachmentState::Current));

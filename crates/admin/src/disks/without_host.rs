@@ -4,7 +4,7 @@ use crate::Operator;
 use crate::disks::last_head::next_epoch;
 use crate::folders::{Storage, open_closed, page_cache};
 use anyhow::{Context, Result};
-use blockpool_block::{AttachmentChange, DiskRecord};
+use blockpool_block::{AttachmentChange, DiskRecord, Refusal};
 use blockpool_disk::{Command, Head, MarkChange, NOTICE, Succession, Tenure, Witness, folder_may_have_write};
 
 impl Operator {
@@ -42,15 +42,17 @@ impl Operator {
             return Ok(None);
         }
         let wanted = |head: &Head| -> Result<Succession> {
-            let attachments = change.map_or(Ok(head.attachments), |change| head.attachments.after(change))?;
+            let attachments = change.map_or(Ok(head.attachments), |change| head.attachments_after(change))?;
             Ok(Succession { attachments, marks: head.marks.after(marks), ..head.as_it_is() })
         };
+        let keeps_versions = self.keeps_versions().await?;
         if change.is_some() && wanted(&head)? == head.as_it_is() {
             return Ok(Some(head));
         }
         let Some(head) = self.after_notice(disk, head).await? else { return Ok(None) };
         // S6, from a closed head or a rescue file.
         let closing = |next, base| Succession { base, tenure: Tenure::Closed, needs_upkeep: true, ..next };
+        let mut noted = head.clone();
         let succession = match head.tenure {
             Tenure::Deleted => return Ok(None),
             Tenure::Closed => wanted(&head)?,
@@ -60,17 +62,25 @@ impl Operator {
                 let Some(end) = blockpool_store::find_rescue(&storage, disk.id, head.epoch).await? else {
                     return Ok(None);
                 };
-                // A2.
-                let uses_save = head.reserved().is_some()
-                    && folder_may_have_write(&storage, &page_cache(), disk.id, &head, end).await;
-                closing(wanted(&if uses_save { head.with_save_used() } else { head.clone() })?, end)
+                // A2, A7.
+                if let Some(written) = head.after_write(keeps_versions)
+                    && folder_may_have_write(&storage, &page_cache(), disk.id, &head, end).await
+                {
+                    noted = written;
+                }
+                // Its caller tries another change once a host has noted the write.
+                if change.is_some_and(|change| noted.attachments_after(change) == Err(Refusal::HasWritten)) {
+                    return Ok(None);
+                }
+                closing(wanted(&noted)?, end)
             }
         };
         let mut next = head.clone();
         if succession != head.as_it_is() {
-            next = head.successor(next_epoch(&head, None)?, succession);
-            if self.keeps_versions().await? {
-                next = next.with_version_after(&head).after_undo(change);
+            let Head { has_written, migration, .. } = noted;
+            next = Head { has_written, migration, ..head.clone() }.successor(next_epoch(&head, None)?, succession);
+            if keeps_versions {
+                next = next.with_version_after(&head).after_change(change);
             }
             if !self.replace_head(disk.id, Some(&head), next.clone()).await? {
                 return Ok(None);

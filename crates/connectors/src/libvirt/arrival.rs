@@ -195,8 +195,17 @@ pub async fn started(site: &Site, domain: &Domain, wanted: &[Wanted], files: &Fi
              repeat it"
         );
     }
-    for Held { disk, token } in site.ledger.held(vm)?.into_iter().filter(|it| unstarted.kept.contains(&it.disk)) {
-        in_time(&disk, site.operator().await?.end_reservation(&disk, token)).await?;
+    if !unstarted.kept.is_empty() {
+        // The guest runs already. So nothing is undone from now on, and the watcher does what fails here.
+        site.ledger.note_unstarted(vm, &Unstarted { stage: Stage::Running, ..Unstarted::default() })?;
+        let end = async |Held { disk, token }| {
+            in_time(&disk, async { site.operator().await?.end_reservation(&disk, token).await }).await
+        };
+        let kept = site.ledger.held(vm)?.into_iter().filter(|it| unstarted.kept.contains(&it.disk));
+        if let Err(error) = try_join_all(kept.map(end)).await {
+            log(&format!("{error:#}; it is tried again until it succeeds"));
+            return Ok(());
+        }
     }
     site.ledger.drop_unstarted(vm)
 }
@@ -208,7 +217,7 @@ pub struct Newcomer<'a> {
     pub domain: &'a Domain,
     /// Is told how to end each token if the guest never gets the disk.
     pub note_undo: &'a dyn Fn(Token, Parting) -> Result<()>,
-    /// Is told of each disk whose earlier content is kept until the guest has run.
+    /// Is told of each disk whose earlier content or save is kept until the guest has run.
     pub note_kept: &'a dyn Fn(&str) -> Result<()>,
 }
 
@@ -229,7 +238,7 @@ impl Newcomer<'_> {
             let head =
                 self.make_ready(disk, if wanted.layer == Layer::Backing { Event::Return } else { Event::Boot }).await?;
             let token = draw_token(wanted.layer, head.version());
-            match self.attach(wanted, token, AttachMode::Start, &head).await {
+            match self.attach_for_boot(wanted, token, &head).await {
                 Err(error)
                     if matches!(error.downcast_ref(), Some(CommandError::Overtaken))
                         && began.elapsed() < GIVE_UP_AFTER =>
@@ -241,12 +250,28 @@ impl Newcomer<'_> {
         }
     }
 
+    /// A save lasts until the guest has run or written, also if this host dies meanwhile (A2).
+    async fn attach_for_boot(&self, wanted: &Wanted, token: Token, head: &Head) -> Result<()> {
+        let Some(after) = head.attachments.last_writer.filter(|_| head.marks.saved && head.attachments.is_empty())
+        else {
+            return self.attach(wanted, token, AttachMode::Start, head).await;
+        };
+        (self.note_kept)(&wanted.disk)?;
+        let overlaid = |overlaid| MarkChange { overlaid: Some(overlaid), ..MarkChange::NONE };
+        let marks = overlaid(wanted.layer == Layer::Backing);
+        let earlier = overlaid(wanted.layer == Layer::Backing || head.marks.overlaid);
+        let undo = Parting { version: head.version(), marks: earlier, unless_written: true, ..Parting::default() };
+        self.attach_with(wanted, token, AttachMode::Reserve { after }, (marks, undo), head).await
+    }
+
     async fn reserve(&self, wanted: &Wanted, token: Token, memory: Token) -> Result<()> {
         let head = self.make_ready(&wanted.disk, Event::Restore(memory)).await?;
         ensure!(head.attachments.last_writer == Some(memory), admission::has_been_in_use(&wanted.disk));
         // That mark has takeovers look for the guest's writes (A2).
         let marks = MarkChange { saved: Some(true), ..MarkChange::NONE };
-        self.attach_with(wanted, token, AttachMode::Reserve { after: memory }, marks, &head).await
+        // QEMU may write while it loads the memory, but the guest can't run before `started`.
+        let undo = Parting::back_to(&head, wanted.layer == Layer::Backing);
+        self.attach_with(wanted, token, AttachMode::Reserve { after: memory }, (marks, undo), &head).await
     }
 
     async fn attach_for_migration(
@@ -287,7 +312,16 @@ impl Newcomer<'_> {
                 ..MarkChange::NONE
             },
         };
-        self.attach_with(wanted, token, mode, marks, head).await
+        let mut undo = Parting::back_to(head, wanted.layer == Layer::Backing);
+        match mode {
+            AttachMode::Start => undo.unless_written = true,
+            // That mark is the running source's. With it the undo would wait for a handover, as a save's does.
+            AttachMode::Incoming { .. } => undo.marks.saved = None,
+            // A copy of the storage writes to the disk before the guest has it.
+            AttachMode::Reserve { after } if after == self.domain.uuid.failed_copy() => undo.version = None,
+            AttachMode::Reserve { .. } | AttachMode::Resume { .. } => {}
+        }
+        self.attach_with(wanted, token, mode, (marks, undo), head).await
     }
 
     async fn attach_with(
@@ -295,15 +329,9 @@ impl Newcomer<'_> {
         wanted: &Wanted,
         token: Token,
         mode: AttachMode,
-        marks: MarkChange,
+        (marks, undo): (MarkChange, Parting),
         head: &Head,
     ) -> Result<()> {
-        let mut undo = Parting::back_to(head, wanted.layer == Layer::Backing);
-        // That mark is the running source's. With it the undo would wait for a handover, as a save's does.
-        undo.marks.saved.take_if(|_| matches!(mode, AttachMode::Incoming { .. }));
-        // A copy of the storage writes to the disk before the guest has it.
-        undo.version
-            .take_if(|_| matches!(mode, AttachMode::Reserve { after } if after == self.domain.uuid.failed_copy()));
         (self.note_undo)(token, undo)?;
         self.site.ledger.hold(&self.domain.uuid, &Held { disk: wanted.disk.clone(), token })?;
         let restarts_at_poweroff = Some(self.domain.restarts_on_poweroff && wanted.layer.is_written());

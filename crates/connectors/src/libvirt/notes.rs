@@ -56,7 +56,7 @@ pub enum Stage {
     Resumed,
     /// A migration copies the VM's storage. Its tokens are only reserved, so that it can be repeated after any failure.
     Copying,
-    /// The guest has run with reserved tokens: after such a migration, or since libvirt died before it called `started`.
+    /// The guest has run with reserved tokens or kept content: after such a migration, or since `started` has not ended them.
     Running,
 }
 

@@ -140,12 +140,14 @@ impl Connection {
             limit_bytes = limit_bytes.min(self.transmission.awaited_payload_bytes() + LEAN_RECEIVE_BYTES);
         }
         let mut understood = Ok(());
+        self.transmission.note_replay(socket.is_replaying(), shared);
         let received = socket.receive(buffers, limit_bytes, |bytes| {
             if understood.is_ok() {
                 understood = self.take(bytes, shared);
             }
             Ok(())
         });
+        self.transmission.note_replay(socket.is_replaying(), shared);
         self.socket = received.is_ok().then_some(socket);
         if self.presence == Presence::Gone && understood.is_ok() {
             understood = self.take_unread(shared);

@@ -20,8 +20,9 @@
 //! The first byte of flags has durable flush, write-through, needs upkeep, undoes strays, auto-reset, used, saved and
 //! overlaid. The second has present, named and multi-conn for each attachment, and then whether there is a last writer
 //! and a home writer. The third has whether the owner is alone, whether the epoch inherited a log, and whether the VM
-//! restarts at poweroff. Five bits are spare. An earlier release refuses a head that has one of them, so it may be set only
-//! once the site's floor has been raised.
+//! restarts at poweroff. From floor 2 it goes on with whether the token has written, whether a migration's destination waits,
+//! and whether its source has run since. Two bits are spare. An earlier release refuses a head that has a bit which it
+//! doesn't know, so that may be set only once the site's floor has been raised.
 //!
 //! From floor 2, the token field of an absent attachment holds the disk's version: that of the incoming one, or else that
 //! of the current one.
@@ -34,7 +35,9 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use blockpool_block::{Attachment, AttachmentName, Attachments, HeadName, HostId, Incarnation, SessionId, Token};
+use blockpool_block::{
+    Attachment, AttachmentName, Attachments, HeadName, HostId, Incarnation, Migration, SessionId, Token,
+};
 use blockpool_store::{Epoch, Position};
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
@@ -63,6 +66,10 @@ pub struct Head {
     /// See [`Head::version`]. It is None below [`Head::VERSION_FLOOR`], and while there are two attachments, which leave it
     /// no room. It is never zero.
     pub stored_version: Option<Token>,
+    /// The token that was current last has written in an earlier epoch (A7). It is false below [`Head::VERSION_FLOOR`].
+    pub has_written: bool,
+    /// That of the incoming token, by the earlier epochs' logs (A7). It doesn't advance below [`Head::VERSION_FLOOR`].
+    pub migration: Migration,
     /// The only session that may write a plain disk's home volume (S13).
     pub home_writer: Option<SessionId>,
     pub switches: Switches,
@@ -172,7 +179,7 @@ impl Head {
     /// Every name is this long, so that a rename needs no room on the array.
     pub const NAME_BYTES: usize = 214;
 
-    /// The lowest floor at which a head may store its version. 0.4.0 can't read one that does.
+    /// The lowest floor at which a head may store its version, and what its tokens have written. 0.4.0 can't read one that does.
     pub const VERSION_FLOOR: u32 = 2;
 
     /// That of a new disk.
@@ -187,6 +194,8 @@ impl Head {
             attachments_since: epoch.number,
             content_since: epoch.number,
             stored_version: None,
+            has_written: false,
+            migration: Migration::Begun,
             home_writer,
             switches,
             needs_upkeep,
@@ -301,7 +310,10 @@ impl Head {
         bytes.put_slice(&self.base.to_bytes()[..Position::FIELD_BYTES]);
         bytes.put_u8(self.flags() | pack([self.marks.used, self.marks.saved, self.marks.overlaid]) << 5);
         bytes.put_u8(flags_of(current) | flags_of(incoming) << 3 | writers << 6);
-        bytes.put_u8(pack([self.is_alone, self.inherits_log, self.marks.restarts_at_poweroff]));
+        let more = pack([self.is_alone, self.inherits_log, self.marks.restarts_at_poweroff, self.has_written]);
+        let migration =
+            pack([self.migration >= Migration::DestinationWaits, self.migration >= Migration::SourceHasRun]);
+        bytes.put_u8(more | migration << 4);
         put_attachment(bytes, current, self.stored_version.filter(|_| incoming.is_some()));
         put_attachment(bytes, incoming, self.stored_version);
         bytes.put_u64(last_writer.map_or(0, |token| token.0));
@@ -315,7 +327,12 @@ impl Head {
         bytes.copy_to_slice(&mut base);
         let (flags, present, more) = (bytes.get_u8(), bytes.get_u8(), bytes.get_u8());
         let ([used, saved, overlaid], [has_last_writer, has_home_writer]) = (unpack(flags >> 5), unpack(present >> 6));
-        let [is_alone, inherits_log, restarts_at_poweroff] = unpack(more);
+        let [is_alone, inherits_log, restarts_at_poweroff, has_written] = unpack(more);
+        let migration = match unpack(more >> 4) {
+            [false, _] => Migration::Begun,
+            [true, false] => Migration::DestinationWaits,
+            [true, true] => Migration::SourceHasRun,
+        };
         let (current, incoming) = (get_attachment(present, bytes), get_attachment(present >> 3, bytes));
         let stored_version = incoming.err().or(current.err()).filter(|version| version.0 != 0);
         let (current, incoming) = (current.ok(), incoming.ok());
@@ -327,6 +344,8 @@ impl Head {
             home_writer: has_home_writer.then_some(SessionId(bytes.get_u64())),
             content_since: bytes.get_u32(),
             stored_version,
+            has_written,
+            migration,
             is_alone,
             inherits_log,
             ..Head::first(epoch, Position::from_fields(&base)).with_flags(flags)
@@ -471,6 +490,8 @@ mod tests {
             attachments_since: 11,
             content_since: 9,
             stored_version: None,
+            has_written: false,
+            migration: Migration::Begun,
             home_writer: Some(SessionId(0)),
             switches: Switches { durable_flush: false, write_through: true, auto_reset: false },
             needs_upkeep: true,
@@ -518,6 +539,9 @@ mod tests {
             Head { tenure: alone, is_alone: true, undoes_strays: true, ..fullest() },
             Head { marks: VmMarks { saved: true, ..VmMarks::default() }, ..fullest() },
             Head { inherits_log: true, ..fullest() },
+            Head { has_written: true, ..fullest() },
+            Head { migration: Migration::DestinationWaits, ..fullest() },
+            Head { migration: Migration::SourceHasRun, ..fullest() },
             Head { marks: VmMarks { restarts_at_poweroff: true, ..VmMarks::default() }, ..fullest() },
             first,
         ] {

@@ -1,7 +1,7 @@
 //! What follows from one head to the next. Hosts and commands both make their heads here.
 
 use super::head::{Head, Switches, Tenure, VmMarks};
-use blockpool_block::{AttachmentChange, Attachments, Token};
+use blockpool_block::{AttachmentChange, Attachments, Migration, Refusal, Standing, Token};
 use blockpool_store::{Epoch, Position};
 
 /// What the maker of a head decides.
@@ -35,8 +35,15 @@ impl Head {
         let saved = marks.saved && !replaces_content;
         // That mark ends with its VM.
         let restarts_at_poweroff = marks.restarts_at_poweroff && (saved || !attachments.is_empty());
+        let has_new_writer = attachments.current.is_some() && attachments.current != self.attachments.current;
         let head = Head {
             base,
+            has_written: self.has_written && !has_new_writer && !replaces_content,
+            migration: if attachments.incoming == self.attachments.incoming {
+                self.migration
+            } else {
+                Migration::Begun
+            },
             attachments,
             attachments_since: if keeps_attachments { self.attachments_since } else { epoch.number },
             marks: VmMarks { saved, restarts_at_poweroff, ..marks },
@@ -62,9 +69,29 @@ impl Head {
         self.with_version(version)
     }
 
-    /// Gives the earlier version back, if this change undoes the attach that has brought the present one.
-    pub fn after_undo(self, change: Option<AttachmentChange>) -> Head {
+    /// [`Attachments::after`], unless what a token has written forbids the change (A7).
+    pub fn attachments_after(&self, change: AttachmentChange) -> Result<Attachments, Refusal> {
         match change {
+            AttachmentChange::Undo { token, .. } if self.is_written_by(token) => Err(Refusal::HasWritten),
+            AttachmentChange::HandoverTo(token) if self.has_source_run(token) => Err(Refusal::SourceHasRun),
+            _ => self.attachments.after(change),
+        }
+    }
+
+    pub fn is_written_by(&self, token: Token) -> bool {
+        self.has_written && self.attachments.last_writer == Some(token)
+    }
+
+    pub fn has_source_run(&self, incoming: Token) -> bool {
+        self.migration == Migration::SourceHasRun && self.attachments.standing(incoming) == Standing::Incoming
+    }
+
+    /// What a change does besides the attachments. An undo gives back the version that its attach has replaced.
+    pub fn after_change(self, change: Option<AttachmentChange>) -> Head {
+        match change {
+            Some(AttachmentChange::Note(token, noted)) if self.attachments.standing(token) == Standing::Incoming => {
+                Head { migration: self.migration.max(noted), ..self }
+            }
             Some(AttachmentChange::Undo { token, version, .. }) if self.stored_version == Some(token) => {
                 self.with_version(Some(version))
             }
@@ -77,12 +104,19 @@ impl Head {
         Head { stored_version: version.filter(|version| has_room && version.0 != 0), ..self }
     }
 
-    /// The same, once the guest of its [reserved](Head::reserved) token is known to have written (A2).
-    pub fn with_save_used(&self) -> Head {
-        Head {
-            attachments: Attachments { last_writer: self.writer(), ..self.attachments },
-            marks: VmMarks { used: true, saved: false, ..self.marks },
-            ..self.clone()
+    /// The same, once its current token is known to have written in this epoch (A2, A7). None if that would change nothing.
+    pub fn after_write(&self, has_version_floor: bool) -> Option<Head> {
+        // A closed disk takes no writes.
+        self.attachments.current.and(self.owner())?;
+        let mut head = self.clone();
+        head.has_written |= has_version_floor || self.stored_version.is_some();
+        if self.migration == Migration::DestinationWaits {
+            head.migration = Migration::SourceHasRun;
         }
+        if let Some(reserved) = self.reserved() {
+            head.attachments.last_writer = Some(reserved);
+            (head.marks.used, head.marks.saved) = (true, false);
+        }
+        (head != *self).then_some(head)
     }
 }

@@ -25,6 +25,9 @@ const SWEPT_WITHIN: Duration = Duration::from_secs(5);
 /// A drain waits this long for the last writes of a client that has gone, and then says so.
 const PARTED_WITHIN: Duration = Duration::from_secs(2);
 
+/// The note that a migration's destination waits is put off for no longer, since a source's write until then may go unseen.
+const FLUSHED_WITHIN: Duration = Duration::from_millis(500);
+
 /// Publishing a folder may be repeated, and an error leaves open whether the disk exists.
 const PUBLISH_TRIES: usize = 5;
 
@@ -151,8 +154,15 @@ async fn create(disk: &Disk, description: Description) -> Result<Head> {
 
 /// A change that leaves the writer as it is goes to a living owner, whose own takeover doesn't disturb the guest.
 async fn change_attachments(disk: &Disk, change: AttachmentChange, marks: MarkChange, seen: u32) -> Result<Head> {
-    use AttachmentChange::{AttachIncoming, Detach, Retire, Save, Undo};
-    if let AttachIncoming { .. } | Detach(_) | Retire(_) | Save { .. } | Undo { .. } = change {
+    use AttachmentChange::{AttachIncoming, Detach, Note, Retire, Save, Undo};
+    if let Note(..) = change {
+        if disk.site_floor.get() < Head::VERSION_FLOOR {
+            return Ok(look(disk).await?);
+        }
+        // A rescue file couldn't tell the writes that the next epoch inherits from its own.
+        disk.io.within(FLUSHED_WITHIN, Box::pin(query(disk, &Query::Flush))).await;
+    }
+    if let AttachIncoming { .. } | Detach(_) | Note(..) | Retire(_) | Save { .. } | Undo { .. } = change {
         let head = look(disk).await?;
         if let Some(owner) = head.owner().filter(|owner| *owner != disk.io.me)
             && let question = (Question::ChangeAttachments { change, marks, seen })
@@ -174,7 +184,8 @@ async fn change_attachments(disk: &Disk, change: AttachmentChange, marks: MarkCh
 fn leaves_writer_on(head: &Head, change: AttachmentChange, host: HostId) -> bool {
     let before = head.attachments;
     before.current.is_some_and(|current| current.host == host)
-        && before.after(change).is_ok_and(|after| after != before && after.current == before.current)
+        && (matches!(change, AttachmentChange::Note(..))
+            || before.after(change).is_ok_and(|after| after != before && after.current == before.current))
 }
 
 /// Fails if another host serves the disk.

@@ -66,6 +66,7 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, export: Export) {
             access,
             premise,
             has_departed: false,
+            is_replaying: false,
             writes,
             written_to: 0,
             ranges,
@@ -132,6 +133,15 @@ pub(crate) fn handle(disk: &Disk, id: RequestId, request: Request) -> Option<Ima
         }
         Request::Flush if premise == Premise::Broken => {
             disk.io.reply(id, Reply::Failed);
+            return None;
+        }
+        // Its flush covers the source's writes, and nothing makes sure that this host has heard of a switch.
+        Request::Flush if matches!(access, Access::Token(_, Standing::Incoming)) => {
+            spawn(disk, state, id, async move |disk| {
+                query(disk, &Query::Describe).await;
+                answer(disk, &mut disk.state(), id, Query::Flush, Switches::makes_flushes_durable);
+                None
+            });
             return None;
         }
         Request::Flush => {

@@ -1,4 +1,4 @@
-//! Only a write uses a save up (A2). A restore's token stays reserved until a takeover finds a write of its guest.
+//! Only the log knows whether a token has written, so each takeover notes that in the head (A2, A7).
 
 use super::array::Array;
 use super::inherit::Inheritance;
@@ -12,15 +12,16 @@ use crate::state::stream::Pending;
 use blockpool_block::{DiskId, Token};
 use blockpool_store::{Io, PageCache, Position, View};
 
-/// What the head should say, if the sealed log shows that its reserved token has written.
+/// What the head should say, if the sealed log shows that its current token has written.
 pub(super) async fn after_log(disk: &Disk, head: &Head, aim: &Aim, log: &Inheritance) -> Option<Head> {
-    // A closed disk takes no writes, and these two aims leave no last writer.
-    head.reserved().filter(|_| head.owner().is_some() && !matches!(aim, Aim::Reopen(_) | Aim::Clear { .. }))?;
+    let noted = head.after_write(disk.site_floor.get() >= Head::VERSION_FLOOR);
+    // These two aims leave no last writer.
+    let noted = noted.filter(|_| !matches!(aim, Aim::Reopen(_) | Aim::Clear { .. }))?;
     let has_written = match log.has_new_write {
         Some(told) => told,
         None => Box::pin(folder_may_have_write(&Array::of(disk), &disk.pages, disk.id(), head, log.mark)).await,
     };
-    has_written.then(|| head.with_save_used())
+    has_written.then_some(noted)
 }
 
 /// Writes the first block again as it is, unless this epoch has had a write. The next takeover finds that like the guest's.

@@ -71,9 +71,10 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
         if planted!(CloseWithLog) && log.source != Some(disk.io.me) {
             log.pieces.clear();
         }
-        // A2. The aim is judged again, and if that now fails, the rename only uses the save up.
+        // A2, A7. The aim is judged again, and if that now fails, the rename only notes the write.
         let (head, aim, plan) = match reservation::after_log(disk, &head, aim, &log).await {
             None => (head.clone(), aim, plan),
+            Some(noted) if head.reserved().is_none() && self::plan(disk, &noted, aim).is_ok() => (noted, aim, plan),
             Some(used) => match self::plan(disk, &used, aim).unwrap_or_else(|error| refusal.replace(error).and(None)) {
                 Some(plan) => (used, aim, plan),
                 None => (used.clone(), &Aim::Open, self::plan(disk, &used, &Aim::Open)?.ok_or(Trouble::Contended)?),
@@ -189,7 +190,8 @@ fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandErro
             if head.reserved().is_some() && !marks.saved && attachments.current == head.attachments.current {
                 attachments.last_writer = head.reserved();
             }
-            if (attachments, marks) == (head.attachments, head.marks) {
+            let is_noted = head.clone().after_change(Some(*change)).migration == head.migration;
+            if is_noted && (attachments, marks) == (head.attachments, head.marks) {
                 return Ok(None);
             }
             where_written(&attachments)
@@ -262,7 +264,7 @@ fn attachments_after(head: &Head, mut change: AttachmentChange, mut seen: u32) -
     {
         return Err(CommandError::Overtaken);
     }
-    Ok(head.attachments.after(change)?)
+    Ok(head.attachments_after(change)?)
 }
 
 fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance) -> Result<Head, Trouble> {
@@ -285,7 +287,7 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
     if disk.site_floor.get() >= Head::VERSION_FLOOR {
         next = next.with_version_after(head);
     }
-    let next = next.after_undo(if let Aim::Attach { change, .. } = aim { Some(*change) } else { None });
+    let next = next.after_change(if let Aim::Attach { change, .. } = aim { Some(*change) } else { None });
     Ok(Head {
         home_writer: home_writer(disk, &disk.state(), newest, plan, log, is_at_work),
         // Only a reopen makes a log that no holder has had.

@@ -33,6 +33,7 @@ mod succession;
 mod troubles;
 mod upkeep;
 mod versions;
+mod written;
 
 use blockpool_block::AttachmentChange;
 use blockpool_disk::{Command, Reply, Tenure};

@@ -1,5 +1,6 @@
 //! The packaged hook, called as libvirt calls it, on a real cluster. `make check-libvirt` has the real libvirt.
 
+mod failed_boots;
 mod migrations;
 mod pins;
 mod resets;
