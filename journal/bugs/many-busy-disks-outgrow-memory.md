@@ -6,7 +6,7 @@
 
 **Promise.** P55: a daemon stays within `host.memory` and 48 MiB, for which the manual says to leave 64.
 
-**Cause.** Not known. Something for each busy disk is not counted, and `Overrun` takes at most a sixteenth of the memory from the cache to make up for it.
+**Cause.** In part [the maps' tails and the disks' tasks](idle-written-disks-outgrow-memory.md). Without those a debug build still reaches 197 MiB: 145 of heap, 13 of other arenas and 29 of the program. So something else for each busy disk is not counted, and `Overrun` takes at most a sixteenth of the memory from the cache to make up for it.
 
 **Open.**
 

@@ -40,7 +40,7 @@ number each block's last version again before any other write. That is a client'
 **S7. Witness.** Raise the disk's entry in etcd to H before step 1, and to the new head before answering anyone. That fails if etcd has another head with the same or a higher number.
 Then read the head again. If it still fails, the array has gone back, and the disk waits for the operator. A missing or older entry is replaced.
 
-**S8. Holding on.** Drop a log only on learning of another head with the same or a higher number. That includes a log whose rename is unanswered.
+**S8. Holding on.** Drop a log only on learning of another head with the same or a higher number. That includes a log whose rename is unanswered. A copy that a new holder has refused a part of can get no rename (S6), and may be dropped.
 
 **S9. Rescue.** A holder first seals itself, and then writes its log to a file of its own. Once whole, that file stands in for it, for that epoch alone, and the holder may end.
 That is safe at any time. D7 of [the design](../replacing-the-causes.md) says when it is wise.

@@ -68,7 +68,11 @@ impl Cut {
 
     /// In order.
     pub(crate) fn to_vec(&self) -> Vec<(BlockRange, Block)> {
-        self.entries.iter().map(|(start, (end, block))| (*start..*end, block.clone())).collect()
+        self.iter().collect()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (BlockRange, Block)> {
+        self.entries.iter().map(|(start, (end, block))| (*start..*end, block.clone()))
     }
 
     pub(crate) fn end(&self) -> BlockAddr {

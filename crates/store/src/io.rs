@@ -55,6 +55,11 @@ pub trait Io {
         async { None }
     }
 
+    /// How many bytes of compressed blocks and new pages a rescue may hold until it asks again or ends: up to `wanted`.
+    fn rescue_bytes(&self, wanted: usize) -> usize {
+        wanted
+    }
+
     /// The block, if the caller has it in memory.
     fn cached(&self, _fingerprint: &Fingerprint) -> Option<Block> {
         None

@@ -2,11 +2,12 @@
 
 use crate::error::{Error, Result};
 use crate::file::{FileId, Kind};
-use crate::files::{Files, Sample, Write, padding, side_by_side};
+use crate::files::{Files, OP_BYTES, Sample, Write, padding, side_by_side};
 use crate::io::Io;
 use crate::position::{Epoch, FIRST_RESCUE_NUMBER, FIRST_SPARE_NUMBER};
 use crate::settings::Settings;
 use blockpool_block::{BLOCK_BYTES, Payload};
+use bytes::Bytes;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
@@ -128,29 +129,60 @@ impl<I: Io> NewFile<'_, I> {
         self.length += parts.iter().map(|part| part.length() as u64).sum::<u64>();
         self.buffer.extend(parts);
         if self.length - self.written >= BUFFERED_WRITES as u64 * u64::from(self.write_bytes) {
-            self.write_out().await?;
+            self.write_whole_ops().await?;
         }
         Ok(())
     }
 
-    async fn write_out(&mut self) -> Result<()> {
-        self.buffer.push(padding(self.length as usize));
-        self.length = self.length.next_multiple_of(BLOCK_BYTES as u64);
-        let writes = Write::split(self.written, std::mem::take(&mut self.buffer), self.write_bytes);
-        self.written = self.length;
-        self.samples.extend(Write::samples(&writes));
-        // The last one waits for the others, so that a file which has its full length has no hole.
-        let (others, last) = writes.split_at(writes.len().saturating_sub(1));
-        for writes in [others, last] {
-            let written = side_by_side(self.copies.iter().map(|copy| self.files.write(*copy, writes))).await;
-            written.into_iter().collect::<Result<()>>()?;
+    /// Writes early if its own bytes that wait are so many. Raw blocks are the caller's, and don't count. The file gets
+    /// the same bytes either way.
+    pub async fn hold_less_than(&mut self, bytes: usize) -> Result<()> {
+        let own = self.buffer.iter().filter(|part| matches!(part, Payload::Bytes(_)));
+        if own.map(Payload::length).sum::<usize>() >= bytes { self.write_whole_ops().await } else { Ok(()) }
+    }
+
+    /// It always leaves some bytes to `finish`.
+    async fn write_whole_ops(&mut self) -> Result<()> {
+        let unit = OP_BYTES.min(u64::from(self.write_bytes).next_multiple_of(BLOCK_BYTES as u64));
+        let bytes = (self.length - self.written).saturating_sub(1) / unit * unit;
+        let writes = self.take_writes(bytes);
+        self.write(&writes).await
+    }
+
+    fn take_writes(&mut self, bytes: u64) -> Vec<Write> {
+        let (mut parts, mut lacking) = (Vec::new(), bytes as usize);
+        for part in std::mem::take(&mut self.buffer) {
+            let taken = lacking.min(part.length());
+            lacking -= taken;
+            if taken == part.length() {
+                parts.push(part);
+            } else if taken == 0 {
+                self.buffer.push(part);
+            } else {
+                let mut rest = Bytes::copy_from_slice(part.bytes());
+                parts.push(Payload::Bytes(rest.split_to(taken)));
+                self.buffer.push(Payload::Bytes(rest));
+            }
         }
-        Ok(())
+        let writes = Write::split(self.written, parts, self.write_bytes);
+        self.written += bytes;
+        self.samples.extend(Write::samples(&writes));
+        writes
+    }
+
+    async fn write(&self, writes: &[Write]) -> Result<()> {
+        side_by_side(self.copies.iter().map(|copy| self.files.write(*copy, writes))).await.into_iter().collect()
     }
 
     /// Writes the rest, reads samples back (D2), and gives its length.
     pub async fn finish(mut self) -> Result<u64> {
-        self.write_out().await?;
+        self.buffer.push(padding(self.length as usize));
+        self.length = self.length.next_multiple_of(BLOCK_BYTES as u64);
+        let writes = self.take_writes(self.length - self.written);
+        // The last one waits for the others, so that a file which has its full length has no hole.
+        let (others, last) = writes.split_at(writes.len().saturating_sub(1));
+        self.write(others).await?;
+        self.write(last).await?;
         let confirmed = side_by_side(self.copies.iter().map(|copy| self.files.compare(*copy, &self.samples))).await;
         confirmed.into_iter().collect::<Result<()>>().map(|()| self.length)
     }

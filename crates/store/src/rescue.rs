@@ -12,12 +12,15 @@ use crate::output::{Numbers, Output, RESCUE_NUMBERS};
 use crate::position::{Epoch, FIRST_RESCUE_NUMBER, Position};
 use crate::segments::SegmentBuilder;
 use crate::settings::Settings;
-use blockpool_block::{DiskId, Folder};
+use blockpool_block::{BLOCK_BYTES, DiskId, Folder};
 use std::sync::Arc;
 
 /// A holder that goes on running adds this to its index. A takeover may be under way that has its log already, and that
 /// goes on from the mark. So exports leave such an *interim* rescue out (P7).
 pub const INTERIM_HOLDER: u8 = 8;
+
+/// With this much, a file has as many writes side by side as it ever does.
+const WANTED_BYTES: usize = 16 << 20;
 
 /// Whether it belongs to the rescue of a holder that was stopping, or of a version that didn't say.
 pub(crate) fn is_of_last_rescue(file: FileId) -> bool {
@@ -58,8 +61,20 @@ pub(crate) async fn write_log(
 
     let output = Output::new(files, &numbers, settings);
     let (mut segments, mut layer) = (SegmentBuilder::new(&output, 0), LayerBuilder::new(&output, None));
-    for entries in log.to_vec().chunks(settings.job_blocks as usize) {
-        layer.extend(segments.put(entries).await?).await?;
+    let mut entries = log.iter().peekable();
+    // Each try may be given other amounts of room. So a segment ends only after a whole group, and the bytes are the same.
+    while entries.peek().is_some() {
+        let mut group = entries.by_ref().take(settings.job_blocks as usize).peekable();
+        while group.peek().is_some() {
+            // The blocks that wait to be written, the next ones and the layer's pages each have a part of the room.
+            let room_bytes = io.rescue_bytes(WANTED_BYTES);
+            let (waiting_bytes, pages_bytes) = (room_bytes / 2, room_bytes / 8);
+            let next = Vec::from_iter(group.by_ref().take((room_bytes * 3 / 8).div_ceil(BLOCK_BYTES)));
+            layer.extend(segments.add(&next).await?).await?;
+            segments.hold_less_than(waiting_bytes).await?;
+            layer.hold_less_than(pages_bytes).await?;
+        }
+        segments.end_if_full().await?;
     }
     let (segments, layer) = futures::join!(segments.finish(), layer.finish());
     let rescued = Rescued { layer: layer?.map(Arc::new), segments: segments? };

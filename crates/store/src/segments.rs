@@ -23,20 +23,33 @@ impl<'a, I: Io> SegmentBuilder<'a, I> {
 
     /// Stores blocks and zeros, which are in order, and gives their extents.
     pub async fn put(&mut self, entries: &[(BlockRange, Block)]) -> Result<Vec<Extent>> {
+        let extents = self.add(entries).await?;
+        self.end_if_full().await.map(|()| extents)
+    }
+
+    /// Like `put`, but the next entries go to the same segment.
+    pub async fn add(&mut self, entries: &[(BlockRange, Block)]) -> Result<Vec<Extent>> {
         let Output { files, settings, .. } = self.output;
         let (contents, data) = Contents::pack(files.io, entries, settings.codec).await;
-        let mut file = match self.open.take() {
+        let file = match &mut self.open {
             Some(file) => file,
-            None => self.output.create(Kind::Data).await?,
+            none => none.insert(self.output.create(Kind::Data).await?),
         };
         let extents = contents.extents(file.id(), file.length()).expect("a segment is ended before it is too long");
         file.append(data).await?;
-        if file.length() >= settings.segment_bytes.into() {
-            self.end(file).await?;
-        } else {
-            self.open = Some(file);
-        }
         Ok(extents)
+    }
+
+    /// See [`NewFile::hold_less_than`].
+    pub async fn hold_less_than(&mut self, bytes: usize) -> Result<()> {
+        let Some(file) = &mut self.open else { return Ok(()) };
+        file.hold_less_than(bytes).await
+    }
+
+    pub async fn end_if_full(&mut self) -> Result<()> {
+        let longest = self.output.settings.segment_bytes.into();
+        let Some(file) = self.open.take_if(|file| file.length() >= longest) else { return Ok(()) };
+        self.end(file).await
     }
 
     async fn end(&mut self, file: NewFile<'a, I>) -> Result<()> {

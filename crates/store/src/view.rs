@@ -181,6 +181,11 @@ impl View {
         self.0.map.locate_cached(range).map(|extents| self.present(extents))
     }
 
+    /// The memory that the map's entries since the last checkpoint take.
+    pub fn tail_bytes(&self) -> usize {
+        self.0.map.batches().map(|extents| size_of_val(&**extents)).sum()
+    }
+
     /// Whether the map has an entry for the range in memory. If not, `locate_cached` is quick, however long the range.
     pub fn has_in_memory(&self, range: &BlockRange) -> bool {
         self.0.map.has_in_memory(range)

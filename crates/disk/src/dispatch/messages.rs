@@ -22,7 +22,7 @@ pub(crate) fn handle_append(table: &mut Table, from: Incarnation, append: Append
         return;
     }
     let disk = table.get_or_add(log.disk);
-    let state = &mut *disk.state();
+    let mut state = disk.state();
     let is_over = state.sealed.contains_key(&log.epoch) || state.head().is_some_and(|head| head.supersedes(log.epoch));
     if let Some(opening) =
         opening.filter(|_| !is_over && !disk.is_leaving() && state.epochs().all(|it| it != log.epoch))
@@ -36,6 +36,11 @@ pub(crate) fn handle_append(table: &mut Table, from: Incarnation, append: Append
         // It has overtaken the first.
         None => return,
     };
+    drop(state);
+    // Without this piece the taker renames nothing, so no head will name the log (S8).
+    if is_copy && holding == Holding::NoRoom {
+        disk.abandon(log.epoch);
+    }
     let credit = disk.accounts.borrow_mut().credit(&disk.io, &disk.memory, from, spent);
     send_held(&disk, from, log, credit, holding);
     review_spares(&disk, from);

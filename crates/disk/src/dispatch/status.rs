@@ -65,7 +65,7 @@ pub(crate) fn of_host(table: &Table, tasks: usize) -> Stats {
         dirty_bytes: memory.own.bytes() as u64,
         dirty_limit_bytes: memory.own_limit_bytes as u64,
         mirrored_bytes: memory.mirrored.bytes() as u64,
-        inherited_bytes: memory.inherited.bytes() as u64,
+        inherited_bytes: memory.brought_bytes() as u64,
         pinned_bytes: memory.store.pinned_bytes() as u64,
         drain_estimate: shared.admission.borrow().time_to_log(memory.own.bytes()),
         unlogged_limit: shared.config.log_interval + TIME_TO_LOG,

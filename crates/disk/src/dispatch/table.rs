@@ -22,6 +22,7 @@ impl Table {
 
     pub fn get_or_add(&mut self, id: DiskId) -> Disk {
         let disk = self.disks.entry(id).or_insert_with(|| {
+            self.shared.memory.disks.update(|disks| disks + 1);
             let disk = Disk::new(id, self.shared.clone());
             self.shared.io.detach(steward::run(disk.clone()));
             disk
@@ -37,5 +38,6 @@ impl Table {
         for id in std::mem::take(&mut self.shared.agenda.borrow_mut().retired) {
             self.disks.remove(&id);
         }
+        self.shared.memory.disks.set(self.disks.len());
     }
 }

@@ -10,6 +10,8 @@ use std::time::Duration;
 const START: f64 = 0.6;
 /// Here heavy writers stop. The rest is kept for light writers.
 const STOP: f64 = 0.95;
+/// Inherited logs count up to here, where writers get three quarters of what is logged. So they never stop anybody.
+const MOST_FOR_INHERITED: f64 = 0.85;
 /// The pace of logging is averaged over at most this long, so that writers don't feel each batch.
 const MEMORY_TICKS: u64 = 64;
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -52,6 +54,15 @@ impl Census {
             self.before = std::mem::take(&mut self.seen).len();
         }
     }
+}
+
+/// A disk that has writes waiting.
+#[derive(Clone, Copy)]
+pub(crate) struct Writer {
+    pub disk: DiskId,
+    pub log_bytes: usize,
+    /// What the fullest of its peers has left, for all its owners.
+    pub peer_room_bytes: usize,
 }
 
 /// One disk's standing with its host's [`Admission`].
@@ -113,21 +124,21 @@ impl Admission {
         self.slowed.tick();
     }
 
-    /// Whether a disk with a log of this size may number one more piece now.
+    /// Whether the disk may number one more piece now.
     pub fn admit(
         &mut self,
         now: Time,
         memory: &Memory,
-        disk: DiskId,
-        log_bytes: usize,
+        Writer { disk, log_bytes, peer_room_bytes }: Writer,
         allowance: &mut Allowance,
     ) -> Result<(), Throttled> {
         let share = |bytes: usize| bytes as f64 / memory.own_limit_bytes as f64;
-        let mut fullness = share(memory.own.bytes());
-        // A disk that has brought a large log writes only as fast as is logged, or one that keeps moving would grow.
-        if memory.inherited.bytes() > 0 {
-            fullness = fullness.max(share(log_bytes).min(f64::midpoint(START, STOP)));
-        }
+        // The buffers end at their limit, or sooner where this host or a peer has no more room.
+        let held_bytes = memory.own.bytes() + memory.inherited.bytes();
+        let room_bytes = peer_room_bytes.min(memory.bytes_below_ceiling());
+        let of_limit = share(memory.own.bytes()).max(share(held_bytes).min(MOST_FOR_INHERITED));
+        let of_room = held_bytes as f64 / (held_bytes + room_bytes).max(1) as f64;
+        let fullness = of_limit.max(of_room);
         allowance.seconds_per_byte = 0.0;
         if !memory.is_within_ceiling() {
             return Err(Throttled::BuffersFull);
@@ -137,19 +148,21 @@ impl Admission {
             return Ok(());
         }
         // A light writer takes at most half of the room that is left, since its files may hang.
-        if log_bytes * 2 * self.writers.count() < memory.own.bytes() && share(log_bytes) < 1.0 - fullness {
+        let leaves_room = share(log_bytes) < 1.0 - of_limit && log_bytes < room_bytes;
+        if log_bytes * 2 * self.writers.count() < held_bytes && leaves_room {
             return Ok(());
         }
         self.slowed.seen.insert(disk);
         if fullness >= STOP {
-            return Err(Throttled::BuffersFull);
+            let is_peer_full = of_limit < STOP && room_bytes == peer_room_bytes;
+            return Err(if is_peer_full { Throttled::PeerFull } else { Throttled::BuffersFull });
         }
         if now < allowance.paused_until {
             return Err(Throttled::HeavyWriter);
         }
         let ratio = (STOP - fullness) / (fullness - START);
         // What is logged of other disks' inherited logs makes no room for this writer.
-        let part = log_bytes.max(memory.own.bytes()) as f64 / (memory.own.bytes() + memory.inherited.bytes()) as f64;
+        let part = log_bytes.max(memory.own.bytes()) as f64 / held_bytes as f64;
         // Past halfway the curve is flatter, so that the buffers take up a dip in logging and the writers don't.
         let bytes_per_second = self.bytes_per_second() * part.min(1.0) * ratio.max(ratio.cbrt());
         allowance.seconds_per_byte = self.slowed.count() as f64 / bytes_per_second;

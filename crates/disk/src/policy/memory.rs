@@ -25,15 +25,40 @@ const COMPRESSED_CUTS: usize = 2;
 /// or 32 MiB if that is more.
 const LEAST_COMPRESSED_BLOCKS: usize = 8192;
 
+/// All rescues and spare copies together hold compressed blocks in one part of the memory in so many, or in 8 MiB. The
+/// daemon keeps so much free, since what the cache gives up is of no use to the threads that compress.
+const RESCUES_SHARE: usize = 128;
+const LEAST_RESCUES_BYTES: usize = 8 << 20;
+/// Each may always fill an op, so that none waits for one that hangs.
+const LEAST_RESCUE_BYTES: usize = 128 << 10;
+
+/// The maps' entries since their last checkpoints take one part of the memory in so many, or 8 MiB.
+const TAILS_SHARE: usize = 32;
+const LEAST_TAILS_BYTES: usize = 8 << 20;
+
+/// A takeover's copy of a log grows only to this many times the room that it leaves. That room is the light writers'.
+const COPY_PER_ROOM: usize = 8;
+
+/// What a host keeps for a disk that it has had to do with, which is mostly its steward's task.
+const REMEMBERED_DISK_BYTES: usize = 20 << 10;
+/// Disks that nothing uses are remembered only while all disks take less than one part of the memory in so many, or 4 MiB.
+const REMEMBERED_SHARE: usize = 128;
+const LEAST_REMEMBERED_BYTES: usize = 4 << 20;
+
 /// The limits are ceilings: whatever the logs don't use is the read cache's.
 pub(crate) struct Memory {
     pub store: Store,
     /// The logs that this host has numbered, and those that it holds for others.
     pub own: Usage,
     pub mirrored: Usage,
-    /// What takeovers have brought here, as their owner or as a peer. It counts only against the ceiling, or one death
+    /// What takeovers have brought here, as their owner and as a peer. Neither counts against those limits, or one death
     /// would stop its neighbours' writers until all that it has left is logged.
     pub inherited: Usage,
+    pub copied: Usage,
+    /// What the maps of its own disks have gained since their last checkpoints. Each such disk is one entry.
+    pub tails: Usage,
+    /// How many disks the host has to do with.
+    pub disks: Cell<usize>,
     pub own_limit_bytes: usize,
     /// Above N times the limit for own logs, so that credit binds only when the load on peers is uneven.
     pub mirrored_limit_bytes: usize,
@@ -47,6 +72,8 @@ pub(crate) struct Memory {
     /// What jobs have been granted.
     job_blocks: Cell<usize>,
     compressed_blocks: Cell<usize>,
+    /// Each rescue that has a grant is one entry.
+    rescues: Cell<Size>,
 }
 
 impl Memory {
@@ -59,6 +86,10 @@ impl Memory {
             own: Usage::default(),
             mirrored: Usage::default(),
             inherited: Usage::default(),
+            copied: Usage::default(),
+            tails: Usage::default(),
+            disks: Cell::default(),
+            rescues: Cell::default(),
             own_limit_bytes,
             mirrored_limit_bytes: own_limit_bytes * replicas * 3 / 2,
             ceiling_bytes: memory_bytes * 85 / 100,
@@ -79,6 +110,31 @@ impl Memory {
         granted
     }
 
+    /// Replaces the grant that a rescue has `held`. It gets an equal share, and leaves half of what is free to the next.
+    pub fn grant_rescue_bytes(&self, held: usize, wanted: usize) -> usize {
+        let Size { entries, bytes } = self.rescues.get();
+        let (others, others_bytes) = (entries - usize::from(held > 0), bytes - held);
+        let all = LEAST_RESCUES_BYTES.max(self.store.capacity_bytes() / RESCUES_SHARE);
+        let share = (all / (others + 1)).min(all.saturating_sub(others_bytes) / 2);
+        let granted = wanted.min(share.max(LEAST_RESCUE_BYTES));
+        self.rescues.set(Size { entries: others + usize::from(granted > 0), bytes: others_bytes + granted });
+        granted
+    }
+
+    pub fn are_tails_too_long(&self) -> bool {
+        self.tails.bytes() > LEAST_TAILS_BYTES.max(self.store.capacity_bytes() / TAILS_SHARE)
+    }
+
+    /// Whether this tail is among the longer ones, which should be checkpointed to make room.
+    pub fn wants_shortened(&self, tail: &Charge) -> bool {
+        self.are_tails_too_long() && tail.bytes() * self.tails.entries() >= self.tails.bytes()
+    }
+
+    pub fn may_remember_disks(&self) -> bool {
+        let room_bytes = LEAST_REMEMBERED_BYTES.max(self.store.capacity_bytes() / REMEMBERED_SHARE);
+        self.disks.get() * REMEMBERED_DISK_BYTES <= room_bytes
+    }
+
     /// Room for a batch's compressed copy, until the result is dropped. A raw batch needs no copy, so one that gets no
     /// room needn't wait for batches that hang.
     pub fn room_to_compress(&self, blocks: usize) -> Option<impl Sized> {
@@ -95,7 +151,17 @@ impl Memory {
     }
 
     pub fn entry_bytes(&self) -> usize {
-        (self.own.entries() + self.mirrored.entries() + self.inherited.entries()) * ENTRY_BYTES
+        (self.own.entries() + self.mirrored.entries() + self.inherited.entries() + self.copied.entries()) * ENTRY_BYTES
+    }
+
+    /// As their owner or as a peer.
+    pub fn brought_bytes(&self) -> usize {
+        self.inherited.bytes() + self.copied.bytes()
+    }
+
+    /// Whether what is pinned just now may stay, if a takeover's copy has taken this much of it before.
+    pub fn has_room_after(&self, copy_bytes: usize) -> bool {
+        self.is_within_ceiling() && copy_bytes / COPY_PER_ROOM <= self.bytes_below_ceiling()
     }
 
     /// Whether the logs, with all that is pinned just now, are within their ceiling.
@@ -117,7 +183,7 @@ impl Memory {
         self.own_limit_bytes.max(self.bytes_below_ceiling())
     }
 
-    fn bytes_below_ceiling(&self) -> usize {
+    pub fn bytes_below_ceiling(&self) -> usize {
         self.ceiling_bytes.saturating_sub(self.store.pinned_bytes() + self.entry_bytes())
     }
 }
@@ -148,6 +214,13 @@ impl Usage {
     pub fn charge(&self) -> Charge {
         Charge { size: Size::default(), usage: self.clone() }
     }
+
+    /// For one entry of this size.
+    pub fn charge_for(&self, bytes: usize) -> Charge {
+        let mut charge = self.charge();
+        charge.set(Size { entries: 1, bytes });
+        charge
+    }
 }
 
 /// One holder's part of a [`Usage`], which is given back when it is dropped.
@@ -177,6 +250,12 @@ impl Charge {
         self.set(Size { entries: self.size.entries - 1, bytes: self.size.bytes - bytes_of(block) });
     }
 
+    pub fn move_to(&mut self, usage: &Usage) {
+        let size = self.size;
+        *self = usage.charge();
+        self.set(size);
+    }
+
     fn set(&mut self, size: Size) {
         let (total, before) = (self.usage.0.get(), std::mem::replace(&mut self.size, size));
         let entries = total.entries + size.entries - before.entries;
@@ -197,6 +276,19 @@ fn bytes_of(block: &Block) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rescues_share_a_small_part_of_the_memory_and_each_can_go_on() {
+        let memory = Memory::new(Store::new(8 << 30), 1);
+        let mut grants = [0; 64];
+        for _ in 0..20 {
+            for grant in &mut grants {
+                *grant = memory.grant_rescue_bytes(*grant, 16 << 20);
+            }
+            assert!(grants.iter().all(|grant| *grant >= 128 << 10) && grants.iter().sum::<usize>() <= 72 << 20);
+        }
+        assert!(grants.iter().all(|grant| (512 << 10..=1 << 20).contains(grant)), "{grants:?}");
+    }
 
     #[test]
     fn batches_that_hang_hold_no_more_than_two_compressed_cuts() {

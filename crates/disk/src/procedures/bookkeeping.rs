@@ -59,7 +59,7 @@ pub(crate) async fn record(disk: Disk, epoch: Epoch) {
         |state: &mut State| marks(state).filter(|marks| marks.recorded() < marks.counted().position()).map(drop);
     let mut is_begun = disk.state().owner_of(epoch).is_none_or(|owner| owner.is_begun);
     while !is_begun && disk.io.within(BEGIN_AGAIN_AFTER, disk.until(is_due)).await.is_none() {
-        is_begun = begin(&disk, epoch).await;
+        is_begun = Box::pin(begin(&disk, epoch)).await;
     }
     loop {
         disk.until(is_due).await;
@@ -78,12 +78,12 @@ pub(crate) async fn record(disk: Disk, epoch: Epoch) {
         // A drain looks for itself (D2).
         let is_flushed = disk.state().switches().makes_flushes_durable();
         let (mut recorded, is_broken) =
-            join(blockpool_store::record(&array, id, counted.position(), replaces), async {
+            Box::pin(join(blockpool_store::record(&array, id, counted.position(), replaces), async {
                 is_flushed && counted.view.lacks_earlier_segment(&array).await
-            })
+            }))
             .await;
         if recorded.is_ok() && replaces.is_none() {
-            recorded = blockpool_store::record_epoch(&array, id, epoch).await;
+            recorded = Box::pin(blockpool_store::record_epoch(&array, id, epoch)).await;
         }
         if let Err(error) = recorded {
             shown = Some(disk.state().troubles.show(error.into()));
@@ -123,8 +123,13 @@ pub(crate) async fn sweep(disk: Disk, epoch: Epoch) {
         let counted = next.await;
         disk.state().late_renames.begin_sweep();
         let base = base_that_lacks_writes(&disk.state());
-        match blockpool_store::delete_unneeded_but_rescues(&Array::of(&disk).spending_reserve(), epoch, &counted, base)
-            .await
+        match Box::pin(blockpool_store::delete_unneeded_but_rescues(
+            &Array::of(&disk).spending_reserve(),
+            epoch,
+            &counted,
+            base,
+        ))
+        .await
         {
             Ok(files) => {
                 disk.io.stats().files_deleted += files as u64;

@@ -144,7 +144,7 @@ async fn take_own(disk: &Disk, epoch: Epoch) -> Option<Inheritance> {
     let state = &mut *disk.state();
     let sealed = state.sealed.get_mut(&epoch)?;
     sealed.take_over_at = disk.io.now();
-    let pieces = sealed.pieces.iter().map(|piece| piece.copy(&disk.memory)).collect();
+    let pieces = sealed.pieces.iter_mut().map(|piece| piece.pass_on(&disk.memory)).collect();
     let has_new_write = Some(sealed.has_new_write);
     Some(Inheritance { pieces, source: Some(disk.io.me), has_new_write, ..Inheritance::of(sealed.mark) })
 }
@@ -163,7 +163,8 @@ async fn pull(disk: &Disk, head: &Head, holder: Incarnation) -> Result<Option<In
             log.pieces.clear();
             return Ok(Some(log));
         }
-        match Piece::receive(disk.io.now(), &disk.memory, &disk.memory.inherited, writes) {
+        let copy_bytes = log.pieces.iter().map(Piece::bytes).sum();
+        match Piece::receive(disk.io.now(), &disk.memory, &disk.memory.inherited, writes, copy_bytes) {
             Ok(piece) => {
                 log.pieces.push(piece);
                 by_fingerprint = holds_much;

@@ -10,7 +10,7 @@ use crate::runtime::io::Backoff;
 use crate::runtime::signal::race;
 use crate::state::disk::{Disk, State};
 use crate::state::mirror::Mirror;
-use blockpool_block::Time;
+use blockpool_block::{Pinned, Time};
 use blockpool_store::{Epoch, Error, NeedlessSpares, Position, Spare};
 use std::time::Duration;
 
@@ -70,6 +70,9 @@ async fn write(disk: &Disk, epoch: Epoch) -> Result<(), Error> {
     let begun_at = disk.io.now();
     let begun = disk.state().mirrors.get_mut(&epoch).and_then(|it| Some((it.unspared_since()?, it.begin_spare())));
     let Some((since, spare)) = begun else { return Ok(()) };
+    // The copy holds its blocks to the end, also those that the mirror lets go meanwhile. So they must still count.
+    let blocks_of = |mirror: &Mirror| Vec::from_iter(mirror.log.writes_after(0).map(|(_, block)| block.clone()));
+    let _pinned: Option<Vec<Pinned>> = disk.state().mirrors.get(&epoch).map(blocks_of);
     let is_needed = |state: &State| {
         state.mirrors.get(&epoch).is_some_and(Mirror::needs_spare)
             || state.sealed.get(&epoch).is_some_and(|sealed| !sealed.pieces.is_empty())

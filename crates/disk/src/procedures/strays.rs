@@ -172,7 +172,8 @@ impl Overwrites<'_> {
         let whole = entries.iter().cloned().map(|(range, block)| (range, message::Content::Whole(block))).collect();
         let writes = Writes { starts_cut: self.pieces.len().is_multiple_of(CUT_PIECES), age: None, entries: whole };
         let disk = self.disk;
-        if let Ok(piece) = Piece::receive(disk.io.now(), &disk.memory, &disk.memory.inherited, writes) {
+        let copy_bytes = self.pieces.iter().map(Piece::bytes).sum();
+        if let Ok(piece) = Piece::receive(disk.io.now(), &disk.memory, &disk.memory.inherited, writes, copy_bytes) {
             self.pieces.push(piece);
             return Ok(());
         }

@@ -18,6 +18,11 @@ use crate::state::watch::NOTICE;
 use blockpool_block::{AttachmentChange, Attachments, FolderOp, Incarnation, SessionId, Standing, TICK};
 use blockpool_store::{Epoch, Position};
 use futures::future::{OptionFuture, join3};
+use std::time::Duration;
+
+/// After a copy that didn't fit, the next waits this long unless the peers say that they have room. They tell only of
+/// their room for writers, which may be far less, and the rescue may hang.
+const REST_AFTER_FULL_PEER: Duration = Duration::from_secs(10);
 
 /// What the next head is to say.
 struct Plan {
@@ -309,7 +314,9 @@ fn choose_peers(disk: &Disk, head: &Head, log: &Inheritance) -> Result<Vec<Incar
     if planted!(TakeOverAlone) {
         return Ok(peers);
     }
-    match log.pieces.is_empty() || log.source.is_none() || peers.len() >= disk.config.replicas {
+    let has_room = |peer: &Incarnation| holders.contains(peer) || disk.link(*peer).room_bytes() > bytes;
+    let may_fit = disk.io.now() >= disk.state().copy_rests_until || peers.iter().all(has_room);
+    match log.pieces.is_empty() || log.source.is_none() || peers.len() >= disk.config.replicas && may_fit {
         _ if disk.is_leaving() => Err(Trouble::Leaving),
         true => Ok(peers),
         false => Err(ask_for_rescue(disk, head.epoch, log.source)),
@@ -361,17 +368,13 @@ async fn copy(disk: &Disk, head: &Head, next: &Head, log: Inheritance) -> Result
     };
     if copied.is_err() {
         // No rename has been sent, so no head will ever name this log.
-        abandon(disk, next.epoch);
+        disk.abandon(next.epoch);
     }
     if copied == Err(Trouble::Rescuing) {
+        disk.state().copy_rests_until = disk.io.now() + REST_AFTER_FULL_PEER;
         ask_for_rescue(disk, head.epoch, log.source);
     }
     copied
-}
-
-fn abandon(disk: &Disk, epoch: Epoch) {
-    disk.seal(epoch);
-    disk.change(|state| state.sealed.remove(&epoch));
 }
 
 /// Step 3. It is repeated until the head has changed, since only that keeps an earlier try from landing late.
@@ -381,7 +384,7 @@ async fn rename(disk: &Disk, head: &Head, next: &Head) -> Result<(), Trouble> {
         let swap = FolderOp::SwapHead { disk: disk.id(), from: head.name(), to: next.name() };
         let Err(error) = detour::folder(disk, swap).await else { return Ok(()) };
         if planted!(DropCandidate) {
-            abandon(disk, next.epoch);
+            disk.abandon(next.epoch);
             return Err(error.into());
         }
         disk.state().troubles.takeover = Some(match read_head(disk).await {

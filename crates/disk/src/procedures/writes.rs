@@ -6,6 +6,7 @@ use super::stored::is_at_hand;
 use crate::interface::cause::Cause;
 use crate::interface::client::{ConnectionId, Reply, RequestId};
 use crate::interface::status::Throttled;
+use crate::policy::admission::Writer;
 use crate::state::connection::Connection;
 use crate::state::disk::{Disk, State};
 use crate::state::link::Link;
@@ -90,7 +91,9 @@ fn admit(disk: &Disk, owner: &mut Owner, connection: &Connection) -> Result<(), 
     if log_bytes >= disk.memory.log_limit_bytes().max(owner.stream.inherited_bytes()) {
         return Err(Throttled::BuffersFull);
     }
-    disk.admission.borrow_mut().admit(disk.io.now(), &disk.memory, disk.id(), log_bytes, &mut owner.allowance)
+    let peer_room_bytes = peers.iter().map(|peer| disk.link(*peer).room_bytes()).min().unwrap_or(usize::MAX);
+    let writer = Writer { disk: disk.id(), log_bytes, peer_room_bytes };
+    disk.admission.borrow_mut().admit(disk.io.now(), &disk.memory, writer, &mut owner.allowance)
 }
 
 fn throttle(disk: &Disk, owner: &mut Owner, why: Throttled, was_throttled: bool) {

@@ -88,6 +88,10 @@ impl Link {
         log_bytes as u64 / LOG_PER_ROOM <= self.room_bytes
     }
 
+    pub fn room_bytes(&self) -> usize {
+        self.room_bytes as usize
+    }
+
     pub fn handle_room(&mut self, room_bytes: u64) {
         self.room_bytes = room_bytes;
     }

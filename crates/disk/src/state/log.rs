@@ -35,8 +35,14 @@ impl Piece {
         Piece { starts_cut, since: None, entries: Vec::new(), charge: usage.charge() }
     }
 
-    /// Blocks that are pinned already need no room.
-    pub fn receive(now: Time, memory: &Memory, usage: &Usage, writes: Writes) -> Result<Piece, Unheld> {
+    /// Blocks that are pinned already need no room. `copy_bytes` is how much a takeover has copied before it.
+    pub fn receive(
+        now: Time,
+        memory: &Memory,
+        usage: &Usage,
+        writes: Writes,
+        copy_bytes: usize,
+    ) -> Result<Piece, Unheld> {
         let (mut piece, pinned_before) = (Piece::new(usage, writes.starts_cut), memory.store.pinned_bytes());
         piece.since = writes.age.map(|age| now.earlier_by(age).unwrap_or_default());
         for (range, content) in writes.entries {
@@ -49,7 +55,7 @@ impl Piece {
             }
             piece.push(range, memory.store.pin(block));
         }
-        let fits = memory.store.pinned_bytes() == pinned_before || memory.is_within_ceiling();
+        let fits = memory.store.pinned_bytes() == pinned_before || memory.has_room_after(copy_bytes);
         if fits { Ok(piece) } else { Err(Unheld::NoRoom) }
     }
 
@@ -62,7 +68,15 @@ impl Piece {
         Writes { starts_cut: self.starts_cut, age: self.since.map(|since| now.since(since)), entries }
     }
 
-    /// For this host's own takeover. What it has numbered itself stays its own.
+    /// For this host's own takeover. Writes must count only once against the writers' limit, so from now on the original
+    /// is charged like a peer's copy.
+    pub fn pass_on(&mut self, memory: &Memory) -> Piece {
+        let copy = self.copy(memory);
+        self.charge.move_to(&memory.copied);
+        copy
+    }
+
+    /// What this host has numbered itself stays its own.
     pub fn copy(&self, memory: &Memory) -> Piece {
         let usage = if self.charge.usage().is(&memory.own) { &memory.own } else { &memory.inherited };
         let mut copy = Piece { since: self.since, ..Piece::new(usage, self.starts_cut) };

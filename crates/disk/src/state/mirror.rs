@@ -86,8 +86,9 @@ impl Mirror {
             is_next = sequence > self.through;
         }
         if is_next {
-            let usage = if is_copy { &shared.memory.inherited } else { &shared.memory.mirrored };
-            match Piece::receive(shared.io.now(), &shared.memory, usage, writes) {
+            let memory = &shared.memory;
+            let (usage, copy_bytes) = if is_copy { (&memory.copied, self.log.bytes()) } else { (&memory.mirrored, 0) };
+            match Piece::receive(shared.io.now(), memory, usage, writes, copy_bytes) {
                 Ok(piece) => self.log.append(shared.io.now(), sequence, piece),
                 Err(Unheld::LacksBlock) => return Holding::Lacks(sequence),
                 Err(Unheld::NoRoom) => return Holding::NoRoom,

@@ -10,6 +10,7 @@ use crate::interface::head::Head;
 use crate::interface::status::Throttled;
 use crate::policy::admission::Allowance;
 use crate::policy::forecast::Forecast;
+use crate::policy::memory::Charge;
 use crate::runtime::io::Task;
 use blockpool_block::{Block, BlockAddr, Migration, Time};
 use blockpool_hits::Publication;
@@ -28,6 +29,8 @@ pub(crate) struct Owner {
     pub publication: Option<Publication>,
     /// None until the base has been opened.
     pub marks: Option<Marks>,
+    /// For the newest mark's view, if that has a tail.
+    pub tail: Option<Charge>,
     /// The pieces up to this one are logged without waiting for the interval.
     pub hurried: u64,
     /// All who wait for the home volume need at least this position there. None until it has been logged.
@@ -107,6 +110,7 @@ impl Owner {
             log: Log::default(),
             publication: None,
             marks: None,
+            tail: None,
             // Inherited writes have waited already, and a disk that keeps moving must still be logged.
             hurried: stream.inherited(),
             awaited_at_home: None,
@@ -186,7 +190,13 @@ impl Owner {
         self.log.forget(mark.through);
         let writes = Some(before - self.log.entries()).filter(|entries| *entries > 0).zip(since);
         self.marks.as_mut().expect("the writer began with the base").raise(mark, writes);
+        self.charge_tail(shared);
         self.count(shared);
+    }
+
+    pub fn charge_tail(&mut self, shared: &Shared) {
+        let bytes = self.view().map_or(0, View::tail_bytes);
+        self.tail = (bytes > 0).then(|| shared.memory.tails.charge_for(bytes));
     }
 
     /// Returns whether another mark counts or is offered.

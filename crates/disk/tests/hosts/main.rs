@@ -7,6 +7,7 @@ mod resets;
 mod rig;
 
 mod attachments;
+mod backlogs;
 mod cached_reads;
 mod catching_up;
 mod closed_readers;
@@ -20,6 +21,7 @@ mod isolation;
 mod known_limits;
 mod lost_path;
 mod membership;
+mod memory;
 mod moves;
 mod orphans;
 mod own_reads;

@@ -65,7 +65,7 @@ static void fill(u64 *b, u64 id, u64 at, u64 ver) {
   b[1] = at;
   b[2] = ver;
   for (int i = 3; i < 512; i++)
-    s ^= s << 13, s ^= s >> 7, s ^= s << 17, b[i] = s;
+    s ^= s << 13, s ^= s >> 7, s ^= s << 17, b[i] = i < RANDOM_WORDS ? s : 7;
 }
 static int all(G *g, int fd, char *p, int n, int target) {
   while (n) {

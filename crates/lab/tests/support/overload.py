@@ -62,7 +62,8 @@ def scrape(url: str) -> dict[str, float]:
 
 
 class Site:
-    def __init__(self, *options: object, image: int = 0) -> None:
+    def __init__(self, *options: object, image: int = 0, random_percent: int = 100) -> None:
+        """So much of each written block is random, and the rest compresses."""
         self.W = os.environ.get("W", "")
         self.began = time.time()
         self.lock = threading.Lock()
@@ -91,9 +92,8 @@ class Site:
             self.image = [self.W + "/gold.raw"]
             open(self.image[0], "wb").write(b"disk" + os.urandom(image - 4))
             self.must("image", "import", "gold", self.image[0])
-        if subprocess.run(
-            ["cc", "-O2", "-pthread", "-o", self.W + "/guests", os.path.dirname(__file__) + "/guests.c"]
-        ).returncode:
+        flags = ["-O2", "-pthread", f"-DRANDOM_WORDS={512 * random_percent // 100}"]
+        if subprocess.run(["cc", *flags, "-o", self.W + "/guests", os.path.dirname(__file__) + "/guests.c"]).returncode:
             give_up("no compiler")
         self.g = subprocess.Popen(
             [self.W + "/guests", *self.image], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True

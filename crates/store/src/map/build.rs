@@ -58,6 +58,12 @@ impl<'a, I: Io> LayerBuilder<'a, I> {
         Ok(())
     }
 
+    /// See [`NewFile::hold_less_than`].
+    pub async fn hold_less_than(&mut self, bytes: usize) -> Result<()> {
+        let Some(file) = &mut self.file else { return Ok(()) };
+        file.hold_less_than(bytes).await
+    }
+
     /// None if it has no entries.
     pub async fn finish(mut self) -> Result<Option<Layer>> {
         self.push_last();

@@ -1,12 +1,17 @@
 //! The pages that a host holds in memory.
 
 use super::page::{Digest, Page};
-use blockpool_block::Map;
+use blockpool_block::{DiskId, Map};
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 /// What a page costs in the tables here.
 const OVERHEAD_BYTES: usize = 160;
+/// A guest's lookup that misses holds a page of each height, and a branch can take half a MiB. So the lookups that go
+/// side by side are one for each this much of the cache, within these bounds, and one more for each disk.
+const BYTES_PER_LOOKUP: usize = 1 << 20;
+const LOOKUPS: RangeInclusive<usize> = 16..=256;
 
 /// Pages of the maps of all of a host's disks, within one bound (D5). Clones share it.
 ///
@@ -21,7 +26,16 @@ struct Pages {
     held: Map<Digest, Held>,
     /// Oldest first.
     queue: VecDeque<Digest>,
-    loading: Map<Digest, Weak<Turn>>,
+    turns: Map<TurnFor, Weak<Turn>>,
+    lookups: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum TurnFor {
+    /// Whoever reads a page holds this, so that the others who want it wait and don't read it too.
+    Page(Digest),
+    SharedLookup(usize),
+    OwnLookup(DiskId),
 }
 
 struct Held {
@@ -30,7 +44,6 @@ struct Held {
     was_used: bool,
 }
 
-/// Whoever reads a page holds this, so that the others who want it wait and don't read it too.
 pub(super) type Turn = futures::lock::Mutex<()>;
 
 impl PageCache {
@@ -80,10 +93,23 @@ impl PageCache {
     }
 
     pub(super) fn turn_to_load(&self, digest: Digest) -> Arc<Turn> {
-        let loading = &mut self.pages().loading;
-        loading.retain(|_, turn| turn.strong_count() > 0);
-        let turn = loading.get(&digest).and_then(Weak::upgrade).unwrap_or_default();
-        loading.insert(digest, Arc::downgrade(&turn));
+        self.pages().turn(TurnFor::Page(digest))
+    }
+
+    /// Either will do. A disk has one of its own, since lookups in folders that hang may hold all that are shared.
+    pub(super) fn turns_to_look_up(&self, disk: DiskId) -> [Arc<Turn>; 2] {
+        let pages = &mut *self.pages();
+        let shared = (pages.capacity_bytes / BYTES_PER_LOOKUP).clamp(*LOOKUPS.start(), *LOOKUPS.end());
+        pages.lookups = (pages.lookups + 1) % shared;
+        [TurnFor::OwnLookup(disk), TurnFor::SharedLookup(pages.lookups)].map(|purpose| pages.turn(purpose))
+    }
+}
+
+impl Pages {
+    fn turn(&mut self, purpose: TurnFor) -> Arc<Turn> {
+        self.turns.retain(|_, turn| turn.strong_count() > 0);
+        let turn = self.turns.get(&purpose).and_then(Weak::upgrade).unwrap_or_default();
+        self.turns.insert(purpose, Arc::downgrade(&turn));
         turn
     }
 }

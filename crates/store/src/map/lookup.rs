@@ -11,7 +11,7 @@ use crate::file::FileId;
 use crate::files::{Files, Freshness, side_by_side};
 use crate::io::{Io, Purpose};
 use blockpool_block::{BlockAddr, BlockRange};
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, select};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -63,7 +63,20 @@ impl Map {
     }
 
     pub async fn locate(&self, files: Files<'_, impl Io>, range: BlockRange) -> Vec<Extent> {
-        Hand::new(&self.cache).settle(files, Keep::InCache, |hand| resolve(&self.sources, range.clone(), hand)).await
+        let settle = async || {
+            Hand::new(&self.cache)
+                .settle(files, Keep::InCache, |hand| resolve(&self.sources, range.clone(), hand))
+                .await
+        };
+        if files.purpose != Purpose::GuestRead {
+            return settle().await;
+        }
+        if let Some(extents) = self.locate_cached(range.clone()) {
+            return extents;
+        }
+        let [own, shared] = self.cache.turns_to_look_up(files.folder.disk());
+        let (_turn, _) = select(own.lock(), shared.lock()).await.factor_first();
+        settle().await
     }
 
     /// Like `locate`, for as much of the range as one step of a scan takes in.

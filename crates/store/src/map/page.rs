@@ -5,6 +5,7 @@ use crate::extent::Gaps;
 use crate::file::FileId;
 use blockpool_block::BlockRange;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// Each branch has at least two children, so no real layer is higher.
 const MAX_HEIGHT: u8 = 64;
@@ -41,7 +42,7 @@ pub(crate) type Digest = [u8; 32];
 /// Ranges in order, and at least one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "Vec<(u64, u64)>", try_from = "Vec<(u64, u64)>")]
-pub(crate) struct Runs(Box<[BlockRange]>);
+pub(crate) struct Runs(Arc<[BlockRange]>);
 
 impl Runs {
     pub fn ranges(&self) -> &[BlockRange] {
@@ -65,7 +66,7 @@ impl TryFrom<Vec<(u64, u64)>> for Runs {
 
     fn try_from(stored: Vec<(u64, u64)>) -> Result<Runs, Self::Error> {
         let mut gaps = Gaps::default();
-        let runs: Option<Box<[BlockRange]>> = stored.iter().map(|(gap, blocks)| gaps.decode(*gap, *blocks)).collect();
+        let runs: Option<Arc<[BlockRange]>> = stored.iter().map(|(gap, blocks)| gaps.decode(*gap, *blocks)).collect();
         runs.filter(|runs| !runs.is_empty()).map(Runs).ok_or("no runs of addresses")
     }
 }

@@ -2,10 +2,11 @@
 
 use crate::allocator::{peak_bytes, uncounted};
 use crate::disk::*;
-use blockpool_block::{ArrayError, BLOCK_BYTES, Block, FolderOp, FolderResult, Volume};
+use blockpool_block::{ArrayError, BLOCK_BYTES, Block, FolderOp, FolderResult, Random, Volume};
 use blockpool_store::testing::MemoryArray;
 use blockpool_store::*;
 use futures::executor::block_on;
+use std::task::Poll;
 
 const MIB: u64 = 1 << 20;
 
@@ -175,6 +176,71 @@ pub fn memory_is_bounded_however_large_the_map() {
     });
     println!("writing has held {writing} bytes, and reading {reading}");
     assert!(writing < 48 << 20 && reading < 12 << 20);
+}
+
+/// An array whose caller has so much room for a rescue, and whose reads each take a while.
+struct Tight(Elsewhere, usize);
+
+impl Io for Tight {
+    async fn folder(&self, op: FolderOp, purpose: Purpose) -> FolderResult {
+        let mut has_waited = !matches!(op, FolderOp::Read { .. });
+        std::future::poll_fn(|context| {
+            context.waker().wake_by_ref();
+            if std::mem::replace(&mut has_waited, true) { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        self.0.folder(op, purpose).await
+    }
+
+    async fn home(&self, _: &Volume, _: HomeOp, _: Purpose) -> std::result::Result<Vec<Block>, ArrayError> {
+        unreachable!("the disk is layered")
+    }
+
+    fn rescue_bytes(&self, wanted: usize) -> usize {
+        wanted.min(self.1)
+    }
+}
+
+#[test]
+fn a_rescue_keeps_to_its_room_and_writes_the_same_bytes_with_any() {
+    let settings = Settings { segment_bytes: 4 << 20, job_blocks: 3000, ..Settings::default() };
+    let (mut log, mut random) = (Cut::new(0), Random::new(1));
+    for address in (0..16_000).step_by(2) {
+        let noisy_bytes = 1500 + random.below(2596) as usize;
+        let content = std::array::from_fn(|at| if at < noisy_bytes { random.below(256) as u8 } else { 0 });
+        log.write(address, Block::new(&content));
+    }
+    (16_000..16_500).for_each(|address| log.zero(address..address + 1));
+    let outcomes = [128 << 10, 1 << 20, usize::MAX].map(|room_bytes| {
+        let Disk { array, base, .. } = Disk::new(layered(20_000), settings);
+        let (io, mut end) = (Tight(Elsewhere(array), room_bytes), base);
+        let peak = peak_bytes(|| end = block_on(rescue(&io, DISK, epoch(1), 0, base, &log, settings)).unwrap());
+        // The leaf that is being built comes on top.
+        assert!(peak < room_bytes.saturating_mul(2).saturating_add(600 << 10), "{peak} bytes for {room_bytes}");
+        let view = block_on(View::open(&io, &cache(), DISK, end)).unwrap();
+        assert_eq!(block_on(check(&io, &view)), Ok(Report { checked_blocks: 8000, ..Report::default() }));
+        // The position has the digest of the map, and so of each block's place.
+        (end, io.0.0.used_bytes())
+    });
+    assert!(outcomes.iter().all(|outcome| *outcome == outcomes[0]));
+}
+
+#[test]
+fn thousands_of_reads_that_miss_the_map_take_little_memory() {
+    const ENTRIES: u64 = 1 << 20;
+    let scattered = |index: u64| index * 0x9e37_79b1 % (16 * ENTRIES);
+    let settings = Settings { codec: Codec::Raw, ..Settings::default() };
+    let Disk { array, base, .. } = Disk::new(layered(16 * ENTRIES), settings);
+    let (io, block, mut log) = (Tight(Elsewhere(array), usize::MAX), block(1), Cut::new(0));
+    (0..ENTRIES).for_each(|index| log.write(scattered(index), block.clone()));
+    let rescued = block_on(rescue(&io, DISK, epoch(1), 0, base, &log, settings)).unwrap();
+    let peak = peak_bytes(|| {
+        let view = block_on(View::open(&io, &PageCache::new(4 << 20), DISK, rescued)).unwrap();
+        let locate = |index| view.locate(&io, scattered(index)..scattered(index) + 1, Purpose::GuestRead);
+        let found = block_on(futures::future::join_all((0..1024).map(|index| locate(index * 1009))));
+        assert!(found.iter().all(|extents| matches!(extents[0].content, Content::Block { .. })));
+    });
+    assert!(peak < 20 << 20, "{peak} bytes");
 }
 
 #[test]
