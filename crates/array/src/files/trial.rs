@@ -106,17 +106,26 @@ impl Trials {
         self.others.get()?;
         if !self.confirmed.is_on(former) && !self.agreed.is_on(former) && may_be_other_folder(former) {
             // Its doubt passes on to any directory but the one that it had replaced.
-            return former.comparison.clone().filter(|it| !has_visit(new, it.trial).unwrap_or(false));
+            let is_back = |it: &Comparison| {
+                let markers = it.marker_of_failed.get().zip(new.marker.as_ref());
+                has_visit(new, it.trial).unwrap_or(false) || markers.is_some_and(|(old, new)| old.may_be_same_file(new))
+            };
+            return former.comparison.clone().filter(|it| !is_back(it));
         }
         let has_other_marker =
             former.marker.zip(new.marker).is_some_and(|(former, new)| !former.may_be_same_file(&new));
         let (former, new) = (former.clone(), Directory::open(&new.path(), new.generation).ok()?);
         let (differs, trial) = (Arc::<OnceLock<bool>>::default(), VisitId(rand::random()));
-        let comparison = Comparison { trial, began: Instant::now(), differs: differs.clone(), has_other_marker };
+        let (began, marker_of_failed) = (Instant::now(), Arc::default());
+        let comparison = Comparison { trial, began, differs: differs.clone(), has_other_marker, marker_of_failed };
+        let marker_of_failed = comparison.marker_of_failed.clone();
         let compare = move || {
             let is_other = match File::create_new(former.join(visit_file(trial))) {
                 Ok(_) => has_visit(&new, trial).map_or(has_other_marker, |is_seen| !is_seen),
-                Err(_) => has_other_marker,
+                Err(_) => {
+                    former.marker.into_iter().for_each(|marker| _ = marker_of_failed.set(marker));
+                    has_other_marker
+                }
             };
             if !*differs.get_or_init(|| is_other) {
                 _ = former.remove(&visit_file(trial));

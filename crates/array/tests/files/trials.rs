@@ -91,7 +91,7 @@ async fn a_replica_answers_nothing_even_once_it_has_a_later_visit() {
     let visits = replica.path().join(".blockpool/visits");
     std::fs::create_dir_all(&visits).unwrap();
     lead_to(&replica);
-    array.probe().await.unwrap();
+    assert!(array.probe().await.is_err_and(|why| why.to_string().contains("may now lead to another folder")));
     std::fs::write(visits.join(format!("{:016x}", 7)), "").unwrap();
     assert!(!is_answered().await, "the replica has said that the disk is missing");
 }
