@@ -81,6 +81,7 @@ pub fn a_vm_on_an_overlay_outlives_a_restart(guide: &Procedure) {
     site.run(guide.next("qemu-img create").with(EXAMPLE_PINNED_NAME, &pinned_name(&site)));
     live_through_restarts(&site, &guide.next("qemu-system").with(EXAMPLE_PINNED_NAME, &pinned_name(&site)));
     site.assert_holds("hv1", "desktop", &fs::read(guest_file("disk.raw")).unwrap());
+    site.run(guide.quoted("--readers").with("IMAGE", "desktop"));
 }
 
 /// Quoted for the shell.
@@ -195,6 +196,7 @@ pub fn disks_are_deleted_and_their_neighbours_spared(guide: &Procedure) {
     assert!(site.listed("disk", "vm1").is_none() && site.listed("disk", "vm3").is_none());
     site.assert_holds("hv3", "vm2", &vm2.stop().1);
     site.detach("vm2");
+    site.run(guide.quoted("--readers").with("DISK", "vm2"));
 
     site.run(delete);
     assert_nothing_lost(&site, "array", [neighbour]);
