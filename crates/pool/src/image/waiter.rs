@@ -71,6 +71,11 @@ impl Waiter {
         self.client
     }
 
+    /// None for another host.
+    pub fn reader(&self) -> Option<u64> {
+        (!self.client.is_remote()).then_some(self.user)
+    }
+
     pub fn began(&self) -> Time {
         self.began
     }

@@ -17,8 +17,8 @@ const LEAST_BLOCKS: u32 = 512;
 
 #[derive(Default)]
 pub struct Window {
-    /// The pages with an ask that waits for room, the oldest first.
-    queued: VecDeque<PageId>,
+    /// The pages with an ask that waits for room, the oldest first. Readers take turns, so a light one waits little.
+    queued: VecDeque<(Option<u64>, VecDeque<PageId>)>,
     /// The pages that may have blocks on their way, and no fewer blocks than those are.
     flying: Set<PageId>,
     flying_blocks: u32,
@@ -39,8 +39,11 @@ fn flying_blocks(members: &Members, pages: &Pages, page: PageId, except: Option<
 
 impl Window {
     /// The page has a guest's ask at [`Stage::Queued`].
-    pub fn enqueue(&mut self, page: PageId) {
-        self.queued.push_back(page);
+    pub fn enqueue(&mut self, page: PageId, reader: Option<u64>) {
+        match self.queued.iter_mut().find(|(waiting, _)| *waiting == reader) {
+            Some((_, pages)) => pages.push_back(page),
+            None => self.queued.push_back((reader, [page].into())),
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -80,8 +83,10 @@ impl Window {
             self.recount(members, pages);
         }
         while self.flying_blocks < self.blocks()
-            && let Some(page) = self.queued.pop_front()
+            && let Some((reader, mut waiting)) = self.queued.pop_front()
         {
+            let page = waiting.pop_front().expect("a reader is listed only while it has pages");
+            self.queued.extend((!waiting.is_empty()).then_some((reader, waiting)));
             let Some(open) = pages.get_mut(page) else { continue };
             let image = open.image().clone();
             for ask in open.asks_mut().iter_mut().filter(|ask| ask.need == Need::Now && ask.stage == Stage::Queued) {

@@ -2,6 +2,7 @@
 
 use super::*;
 use blockpool_block::Time;
+use blockpool_pool::boot_trace::{self, Boot, Step};
 
 const PAGE_BLOCKS: u64 = 128;
 
@@ -104,14 +105,25 @@ fn so_does_one_in_which_most_hosts_have_no_read_of_their_own_to_judge_by() {
     assert!(cost_after_stall(96, 1, 32, 100, 20 * SECOND) <= 1.5);
 }
 
-/// Host 0's desktops read whole pages that their homes have in memory, each once.
-fn narrow_storm(hosts: usize, depth: usize, mbit: u32) -> Storm {
+/// Host 0's desktops read whole pages that their homes have in memory, each once. A trace may foresee those reads.
+fn narrow_storm(hosts: usize, depth: usize, mbit: u32, has_trace: bool) -> Storm {
     let (mut cluster, desktops, pages) = (Cluster::new(hosts, 1 << 17), 16, 48);
+    // No guess foresees jumps, so desktops then ask for the trace.
+    let stride = if has_trace { 7 } else { 1 };
+    let start = move |desktop: u64, read: u64| (desktop * pages + read * stride % pages) * PAGE_BLOCKS;
+    if has_trace {
+        let steps = (0..desktops * pages).map(|step| start(step / pages, step % pages));
+        let steps = steps.flat_map(|start| Step::of(start..start + PAGE_BLOCKS));
+        let slot =
+            boot_trace::encode(VolumeId(0), 0, &[Boot { reader: 99, steps: steps.collect(), is_complete: true }]);
+        let places = (boot_trace::slot_start(0)..).map(|addr| (Volume::boot_trace(VolumeId(0)).id, addr));
+        cluster.bed.array.traces.extend(places.zip(Block::split(&slot)));
+    }
     cluster.read(1, 0, 0..desktops * pages * PAGE_BLOCKS);
     cluster.bed.run_for(SECOND);
     cluster.bed.hosts[0].link_block_time = Some(Duration::from_micros(8 * BLOCK_BYTES as u64) / mbit);
     let desktop = |number: u64| {
-        let start = move |read: u64| (number * pages + read) * PAGE_BLOCKS;
+        let start = move |read| start(number, read);
         Desktop { host: 0, image: 0, reads: Box::new(move |read| start(read)..start(read) + PAGE_BLOCKS), begun: 0 }
     };
     Storm::begin(cluster, (0..desktops).map(desktop).collect(), depth)
@@ -119,8 +131,9 @@ fn narrow_storm(hosts: usize, depth: usize, mbit: u32) -> Storm {
 
 #[test]
 fn a_full_link_carries_each_block_once() {
-    let waste = [(12, 4, 200), (24, 8, 200), (3, 4, 100), (12, 4, 40)].map(|(hosts, depth, mbit)| {
-        let mut storm = narrow_storm(hosts, depth, mbit);
+    let loads = [(12, 4, 200, false), (12, 4, 200, true), (24, 8, 200, true), (3, 4, 100, false), (12, 4, 40, true)];
+    let waste = loads.map(|(hosts, depth, mbit, has_trace)| {
+        let mut storm = narrow_storm(hosts, depth, mbit, has_trace);
         storm.run_for(3 * SECOND);
         let (carried, from_array) = (storm.cluster.bed.hosts[0].link_blocks, storm.cluster.bed.array.blocks_read);
         storm.run_for(5 * SECOND);
@@ -134,9 +147,20 @@ fn a_full_link_carries_each_block_once() {
 }
 
 #[test]
+fn on_a_full_link_a_light_reader_does_not_wait_for_the_others_queues() {
+    let mut storm = narrow_storm(12, 8, 200, false);
+    storm.run_for(SECOND);
+    storm.desktops.push(Desktop { host: 0, image: 2, reads: Box::new(|read| read * 4096..read * 4096 + 1), begun: 0 });
+    storm.read_on(storm.desktops.len() - 1);
+    storm.run_for(5 * SECOND);
+    let reads = storm.desktops.last().unwrap().begun;
+    assert!(reads >= 10, "{reads}");
+}
+
+#[test]
 fn on_a_full_link_homes_that_stand_still_are_passed_by_in_time() {
     for paused in [1, 4] {
-        let mut storm = narrow_storm(12, 1, 200);
+        let mut storm = narrow_storm(12, 1, 200, false);
         storm.run_for(2 * SECOND);
         let usual = storm.longest_wait;
         (2..2 + paused).for_each(|host| storm.cluster.bed.hosts[host].silent = true);
