@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 const LEASE_SECONDS: i64 = 3;
 const LEASE: Duration = Duration::from_secs(LEASE_SECONDS.cast_unsigned());
 const RENEW_EVERY: Duration = Duration::from_millis(700);
-/// Leaves time to try another of etcd's members before the lease ends.
+/// Leaves time to ask another of etcd's members too before the lease ends.
 const RENEW_WITHIN: Duration = Duration::from_millis(700);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
@@ -76,10 +76,19 @@ impl Lease {
             }
             keeper.keep_alive().await?;
             let mut answer = timeout(RENEW_WITHIN, answers.message()).await;
-            if answer.is_err() && !self.etcd.endpoints.has_spare() {
+            if answer.is_err() {
                 // This lease may outlast a stall that others, renewed a little earlier, don't.
                 self.steady_since.send_replace(None);
-                answer = timeout(LEASE - RENEW_EVERY - RENEW_WITHIN, answers.message()).await;
+                let endpoints = &self.etcd.endpoints;
+                tokio::select! {
+                    late = timeout(LEASE - RENEW_EVERY - RENEW_WITHIN, answers.message()) => answer = late,
+                    Ok(renewed) = endpoints.call_spare(ONE_ROUND, |client| renew(client, id)), if endpoints.has_spare() => {
+                        let Some(renewals) = renewed else { return Ok(()) };
+                        (keeper, answers) = renewals;
+                        self.note_steady();
+                        continue;
+                    }
+                }
             }
             match answer {
                 Ok(answer) => match answer? {
