@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail};
 use blockpool_block::{AttachmentChange, DiskId, DiskRecord, HostId, Incarnation, Token};
 use blockpool_cluster::etcd::LiveHost;
 use blockpool_cluster::links::{self, HostStatus};
-use blockpool_disk::{Command, CommandError, Head, Outcome, Trouble};
+use blockpool_disk::{Command, CommandError, DiskStatus, Head, Outcome, Trouble};
 use std::collections::HashMap;
 use std::io::IsTerminal;
 use std::mem::{Discriminant, discriminant};
@@ -26,6 +26,7 @@ const EXPLAIN_AFTER: Duration = Duration::from_secs(10);
 /// Outlasts the restart of a daemon.
 pub(crate) const UNREACHABLE_FOR_GOOD: Duration = Duration::from_secs(30);
 /// A VM's manager must get an answer. This outlasts a restart of a daemon, an election in etcd and a takeover in a row.
+/// It counts from the last [`Step`] that the takeover has reached, since on a busy array each takes many seconds.
 const ATTACHED_WITHIN: Duration = Duration::from_secs(60);
 /// This machine's mount may hang, and a host may start meanwhile.
 const ALONE_WITHIN: Duration = Duration::from_secs(30);
@@ -58,6 +59,25 @@ impl Spell {
     }
 }
 
+/// How far a host has come with a takeover.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+enum Step {
+    #[default]
+    Looking,
+    TakingLog,
+    ChangingHead,
+}
+
+impl Step {
+    fn of(disk: &DiskStatus) -> Step {
+        match &disk.head {
+            None => Step::Looking,
+            Some(head) if disk.logs.iter().any(|log| log.epoch.number > head.epoch.number) => Step::ChangingHead,
+            Some(_) => Step::TakingLog,
+        }
+    }
+}
+
 /// One command, through all its attempts.
 struct Errand<'a> {
     operator: &'a Operator,
@@ -65,6 +85,8 @@ struct Errand<'a> {
     command: Command,
     only_host: Option<&'a LiveHost>,
     began: Instant,
+    /// The furthest that was reached, and when.
+    step: (Step, Instant),
     /// The trouble that hosts answer with, and the one that their status shows while they work.
     answered: Spell,
     watched: Spell,
@@ -92,6 +114,7 @@ impl Operator {
             command,
             only_host: host,
             began: Instant::now(),
+            step: (Step::default(), Instant::now()),
             answered,
             watched,
             silent_since,
@@ -194,7 +217,7 @@ impl Errand<'_> {
     }
 
     fn is_overdue(&self) -> bool {
-        matches!(self.command, Command::ChangeAttachments { .. }) && self.began.elapsed() >= ATTACHED_WITHIN
+        matches!(self.command, Command::ChangeAttachments { .. }) && self.step.1.elapsed() >= ATTACHED_WITHIN
     }
 
     /// Otherwise why there is none.
@@ -273,6 +296,9 @@ impl Errand<'_> {
             };
             self.silent_since = None;
             let reported = status.host.disks.iter().find(|disk| disk.id == self.disk.id);
+            if let Some(step) = reported.map(Step::of).filter(|step| *step > self.step.0) {
+                self.step = (step, Instant::now());
+            }
             let trouble = reported.and_then(|disk| disk.trouble.clone());
             match trouble.filter(|trouble| holds_up(trouble, &self.command)) {
                 Some(trouble) => {

@@ -4,6 +4,7 @@ pub(crate) mod admission;
 pub(crate) mod errand_room;
 pub(crate) mod floor;
 pub(crate) mod forecast;
+pub(crate) mod forwarding;
 pub(crate) mod membership;
 pub(crate) mod memory;
 pub(crate) mod pacer;

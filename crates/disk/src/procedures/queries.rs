@@ -4,7 +4,7 @@
 //! Each waiting read has room for its largest branch, and thousands may wait. So the rare large branches are boxed.
 
 use super::array::{self, Array};
-use super::ask::{REPEAT_AFTER, ask_patiently};
+use super::ask::{REPEAT_AFTER, forward};
 use super::stored::{Gathering, survey};
 use super::watch;
 use super::witness::look;
@@ -26,7 +26,7 @@ const READ_TRIES: usize = 3;
 
 /// Waits for as long as the disk does. Gives the head under which it was answered, and None for a deleted disk.
 pub(crate) async fn query(disk: &Disk, query: &Query) -> Option<(Head, Finding)> {
-    let mut backoff = Backoff::default();
+    let (mut backoff, mut failures) = (Backoff::default(), 0);
     loop {
         let known = disk.state().head().cloned();
         let attempt = async {
@@ -40,7 +40,9 @@ pub(crate) async fn query(disk: &Disk, query: &Query) -> Option<(Head, Finding)>
                         let has_log = disk.state().epochs().any(|epoch| epoch == head.epoch);
                         if has_log { Some(as_owner(disk, head.epoch, query).await) } else { None }
                     }
-                    Tenure::Open { owner, .. } => through_owner(disk, head, owner, query).await,
+                    Tenure::Open { owner, .. } => {
+                        Box::pin(through_owner(disk, head, owner, query, &mut failures)).await
+                    }
                 },
             };
             if found.is_none() {
@@ -73,12 +75,20 @@ pub(crate) async fn read(disk: &Disk, range: BlockRange) -> Option<Vec<Block>> {
     Some(parts.await.into_iter().collect::<Option<Vec<_>>>()?.concat())
 }
 
-async fn through_owner(disk: &Disk, head: &Head, owner: Incarnation, query: &Query) -> Option<Finding> {
+async fn through_owner(
+    disk: &Disk,
+    head: &Head,
+    owner: Incarnation,
+    query: &Query,
+    failures: &mut u32,
+) -> Option<Finding> {
     if planted!(ReaderTakesOver) {
         disk.change(|state| state.stuck_at = Some(head.epoch));
     }
     disk.io.stats().reads_forwarded += u64::from(matches!(query, Query::Read(_)));
-    match ask_patiently(disk, owner, head.epoch, Question::Query(query.clone())).await {
+    let answer = forward(disk, owner, head.epoch, query, *failures).await;
+    *failures = if answer.is_none() { *failures + 1 } else { 0 };
+    match answer {
         Some(Answer::Found(finding)) => {
             if let Finding::Blocks(blocks) = &finding {
                 disk.note_wait(Cause::OtherHosts, blocks.len());

@@ -73,6 +73,9 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
                 log => log?,
             },
         };
+        if matches!(aim, Aim::Open) && yields_to_outside_taker(disk, &head) {
+            return Err(Trouble::Contended.into());
+        }
         if planted!(CloseWithLog) && log.source != Some(disk.io.me) {
             log.pieces.clear();
         }
@@ -122,6 +125,14 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
     tracing::debug!(disk = disk.id().0, epoch = next.epoch.number, tenure = ?next.tenure, "changed the head");
     spread(disk, &head, &next);
     refusal.map_or(Ok(next), Err)
+}
+
+/// A peer that no writer waits for gains nothing by being first.
+fn yields_to_outside_taker(disk: &Disk, head: &Head) -> bool {
+    let state = disk.state();
+    head.owner() != Some(disk.io.me)
+        && !state.has_writer()
+        && disk.io.now() < state.outside_taker.yields_until(head.epoch)
 }
 
 /// A closed disk's base is mostly one header, which the first request would otherwise wait for.

@@ -13,6 +13,7 @@ pub(crate) mod loads;
 pub(crate) mod log;
 pub(crate) mod marks;
 pub(crate) mod mirror;
+pub(crate) mod outside_taker;
 pub(crate) mod owner;
 pub(crate) mod shared;
 pub(crate) mod stream;

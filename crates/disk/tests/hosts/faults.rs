@@ -17,6 +17,9 @@ pub struct Faults {
     pub network: Option<Network>,
     /// This host sends 100 Mbit/s, and its link is busy until then.
     pub slow_link: Option<(usize, Time)>,
+    /// A message of more than a packet to this host jams its link, until that is made anew after 2 s.
+    pub small_mtu: Option<usize>,
+    jammed_until: BTreeMap<usize, Time>,
     /// etcd carries out this many more calls, and the last of them gets no answer.
     pub etcd_calls_left: Option<usize>,
     /// A call that gets no answer takes this much longer.
@@ -103,6 +106,13 @@ impl Faults {
     pub fn arrival(&mut self, from: usize, to: usize, bytes: usize, mut now: Time) -> Option<Time> {
         if self.cut_off.contains(&from) || self.cut_off.contains(&to) {
             return None;
+        }
+        if self.small_mtu == Some(to) {
+            let jammed_until = self.jammed_until.entry(from).or_default();
+            if now >= *jammed_until && bytes > 1400 {
+                *jammed_until = now + Duration::from_secs(2);
+            }
+            (now >= *jammed_until).then_some(())?;
         }
         if let Some((_, busy_until)) = self.slow_link.as_mut().filter(|(host, _)| *host == from) {
             now = now.max(*busy_until) + Duration::from_nanos(80 * bytes as u64);

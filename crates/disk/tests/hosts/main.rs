@@ -24,6 +24,7 @@ mod membership;
 mod memory;
 mod moves;
 mod orphans;
+mod overload;
 mod own_reads;
 mod records;
 mod rollbacks;
