@@ -21,12 +21,27 @@ It has 22 bits of its fingerprint with it. A later version from the map is accep
 **A mismatch is a round of its own,** which writes nothing to the volume. It commits "uncompared from block 0". Each later round compares the next 8 MiB, and stops at a bad block.
 A drain compares the rest. So a drain succeeds as soon as the last bad block is written again, or the right volume is back.
 
-**The format stays.** Both facts are entries of `home_samples` that lie beyond every disk's end, which 0.4.0 passes over. A witness that 0.4.0 has written over costs one needless comparison. Its rounds may thin either entry out, and its drains only sample.
+**A lost witness stops write-back.** At first a small rollback passed for a bad spot, which [lost writes](bugs/right-volume-back-loses-writes.md).
+Now nothing is written until the witness is back, or the whole volume has matched the map, which it does once the guest has written all lost blocks again.
+
+| What tells a lost witness from a damaged one | Why not, or what it costs |
+|---|---|
+| Nothing: each mismatch is a rollback | This was the first plan. One flipped bit would hang a write-through guest again |
+| Exactly one bad block is damage, as in 0.4.0 | A rollback by one write of 4 KiB loses what is written afterwards |
+| The map's former fingerprint | A merge may have dropped it |
+| **Read the block before it is written over** | Chosen. One more read in a round, beside that of the segments |
+
+A witness counts as damaged if it can't be read, or is neither zeros nor what it has replaced. A still older copy could have anything there.
+So the replaced content is kept only if the witness before lay at least 256 KiB away, where such a copy fails the samples.
+
+**The format stays.** These facts are entries of `home_samples` that lie beyond every disk's end, which 0.4.0 passes over. A witness that 0.4.0 has written over costs one needless comparison. Its rounds may thin either entry out, and its drains only sample.
 
 **What is left.**
 
-- A witness shows nothing if the old copy has the same content there. The 64 samples remain for that case.
+- A witness shows nothing if the old copy has the same content there. The 64 samples remain for that case, but the same large write may take them all: `trim-erases-witness` is open.
+  Comparing the whole volume whenever a trim has taken the witness would cost that after each `fstrim`, and miss a rewrite of the same content. It was not built.
+- An old copy passes for damage if it lacks several rounds, has a third version in the witness's place, and the guest has just rewritten its other samples.
 - A rollback between a round's look at the witness and its first write is seen only by the samples, if the round writes over that witness.
-- If a round is given up after it has written over the witness, and the guest writes that block again before the next, the volume is compared for nothing.
+- If a round is given up after it has written over the witness, and the guest writes that block again before the next, the volume is compared for nothing, and write-back waits for that.
 - A drain doesn't record its comparison. Until the rounds have caught up, each drain repeats it.
 - Bad samples more than 128 KiB apart stop write-back. Nothing tells them from an old volume, and going on would drop the only copies of blocks that the right volume lacks.

@@ -10,4 +10,4 @@ Found by a model that tested the store.
 
 **Test.** `crates/lab/tests/regressions/upkeep/two-bad-blocks-hang-write-through-guest`, and `a_bad_stripe_under_the_last_write_fails_drains_but_stops_no_write_back` in `crates/disk/tests`.
 
-**Cost.** A rollback that loses only such a spot no longer stops write-back. Bad samples that lie further apart still do.
+**Cost.** A rollback that lost only such a spot no longer stopped write-back, which [lost writes](right-volume-back-loses-writes.md). Bad samples that lie further apart still stop it.

@@ -143,13 +143,46 @@ fn a_bad_stripe_under_the_last_write_fails_drains_but_stops_no_write_back() {
     let mut scene = Scene::new();
     scene.rig.write(scene.client, 610, 16);
     assert!(scene.drains());
-    scene.change_volume(HomeOp::Zero(610..626));
+    scene.change_volume(HomeOp::Write(610, vec![block(1); 16]));
     scene.rig.scatter(scene.client, [7]);
     assert!(!scene.drains() && scene.rig.at_home(scene.disk, [7]) == 1);
     scene.rig.write(scene.client, 610, 15);
     assert!(!scene.drains());
     scene.rig.write(scene.client, 625, 1);
     assert!(scene.drains());
+}
+
+#[test]
+fn nothing_is_written_back_to_a_volume_that_lacks_only_the_last_write() {
+    for (blocks, rewrites_witness) in [(1, false), (16, false), (16, true)] {
+        let mut scene = Scene::new();
+        scene.rig.write(scene.client, 610, blocks);
+        assert!(scene.drains());
+        scene.change_volume(HomeOp::Zero(610..626));
+        if rewrites_witness {
+            scene.rig.write(scene.client, 610, 15);
+        }
+        scene.rig.scatter(scene.client, [7]);
+        assert!(!scene.drains() && scene.rig.at_home(scene.disk, [7]) == 0, "{blocks} blocks");
+        scene.change_volume(HomeOp::Write(610, (610..626).take(blocks as usize).map(|at| block(at + 1)).collect()));
+        assert!(scene.drains() && scene.rig.at_home(scene.disk, [7]) == 1, "{blocks} blocks");
+    }
+}
+
+#[test]
+fn an_earlier_version_of_the_last_write_is_not_taken_for_damage() {
+    for lost_rounds in [1, 2] {
+        let mut scene = Scene::new();
+        for content in (1..=lost_rounds).map(block) {
+            scene
+                .rig
+                .ask(scene.client, Request::WriteBlocks { offset: 500 * BLOCK_BYTES as u64, blocks: [content].into() });
+            assert!(scene.drains());
+        }
+        scene.change_volume(HomeOp::Write(500, vec![block(501)]));
+        scene.rig.scatter(scene.client, [7]);
+        assert!(!scene.drains() && scene.rig.at_home(scene.disk, [7]) == 0, "{lost_rounds} rounds");
+    }
 }
 
 #[test]

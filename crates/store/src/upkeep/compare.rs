@@ -1,6 +1,6 @@
 //! Whether a home volume still has what was written back (D13).
 //!
-//! Each round of write-back checks the last write of the round before, so no rollback passes unnoticed. A mismatch is
+//! Each round of write-back checks the last write of the round before, which every rollback loses. A mismatch is
 //! committed before anything is written over it. From then on a drain compares all that the rounds have not.
 
 use super::samples::{LISTED, Samples, Witness};
@@ -27,11 +27,22 @@ pub(super) enum Verdict {
     Differs(Samples),
 }
 
-/// Fails for a volume that has gone back. One bad spot among sound blocks keeps no write from the volume.
+/// What the volume has in a witness's place.
+#[derive(Clone, Copy, PartialEq)]
+enum Found {
+    Witness,
+    /// It is unreadable or damaged, or release 0.4.0 has written the block again.
+    NoEvidence,
+    /// An old copy may have that.
+    OtherContent,
+}
+
+/// Fails for a volume that may have gone back: the right one would lack whatever is written to this one.
+/// One bad spot among sound blocks keeps no write from the volume, unless it looks like a lost witness.
 pub(super) async fn judge(files: Files<'_, impl Io>, view: &View, volume: &Volume) -> Result<Verdict> {
     let mut samples = samples_of(view);
     let newest = earlier_samples(files, view, 1).await;
-    let is_newest = |witness: &Witness| newest.iter().filter_map(Witness::of).any(|it| it == *witness);
+    let is_newest = |witness: &Witness| newest.iter().filter_map(Witness::of).any(|it| it == witness.replacing(None));
     let others = Vec::from_iter(samples.witnesses.iter().copied().filter(|witness| !is_newest(witness)));
     let (compared, has_others) = futures::join!(compare(files, volume, &newest), has_all(files, view, volume, &others));
     if compared.is_ok() && has_others {
@@ -41,19 +52,35 @@ pub(super) async fn judge(files: Files<'_, impl Io>, view: &View, volume: &Volum
     // One failed read is no damage, so this reads them all again.
     let read = blocks::read(files, Some(volume), &earlier_samples(files, view, JUDGED_SAMPLES).await).await;
     let bad = Vec::from_iter(read.iter().filter_map(|(address, block)| Some((*address, block.clone().err()?))));
-    if let Some((first, failure)) = bad.first() {
-        if bad.len() == read.len() || bad.iter().any(|(address, _)| address.abs_diff(*first) >= RANGE_OF_DAMAGE) {
-            // The guest may write all these samples again, so an old volume is recorded too before it stops write-back.
-            if matches!(failure, Error::HomeDiffers(_)) && samples.uncompared_from != Some(0) {
-                return Ok(Verdict::Differs(Samples { uncompared_from: Some(0), ..samples }));
-            }
-            return Err(failure.clone());
+    if let Some((first, failure)) = bad.first()
+        && (bad.len() == read.len() || bad.iter().any(|(address, _)| address.abs_diff(*first) >= RANGE_OF_DAMAGE))
+    {
+        // The guest may write all these samples again, so an old volume is recorded too before it stops write-back.
+        if matches!(failure, Error::HomeDiffers(_)) && samples.uncompared_from != Some(0) {
+            return Ok(Verdict::Differs(Samples { uncompared_from: Some(0), ..samples }));
         }
-    } else if has_all(files, view, volume, &samples.witnesses).await {
+        return Err(failure.clone());
+    }
+    let found = find_all(files, view, volume, &samples.witnesses).await;
+    let has_witnesses = found.iter().all(|found| *found == Found::Witness);
+    if has_witnesses && bad.is_empty() {
         return Ok(Verdict::Sound(newest));
     }
+    if !samples.may_be_old && found.contains(&Found::OtherContent) {
+        return Ok(Verdict::Differs(Samples { uncompared_from: Some(0), may_be_old: true, ..samples }));
+    }
+    if samples.may_be_old && !has_witnesses {
+        // Only a volume that lacks nothing but what the guest has written again is as good as the right one.
+        if let Some((_, failure)) = bad.first() {
+            return Err(failure.clone());
+        }
+        compare_part(files, view, volume, &mut samples.uncompared_from).await?;
+        if samples.uncompared_from.is_some() {
+            return Ok(Verdict::Differs(samples));
+        }
+    }
     samples.addresses.retain(|address| bad.iter().all(|(bad, _)| bad != address));
-    Ok(Verdict::Differs(Samples { witnesses: Vec::new(), uncompared_from: Some(0), ..samples }))
+    Ok(Verdict::Differs(Samples { witnesses: Vec::new(), uncompared_from: Some(0), may_be_old: false, ..samples }))
 }
 
 pub(super) fn samples_of(view: &View) -> Samples {
@@ -61,26 +88,36 @@ pub(super) fn samples_of(view: &View) -> Samples {
 }
 
 async fn has_all(files: Files<'_, impl Io>, view: &View, volume: &Volume, witnesses: &[Witness]) -> bool {
-    let found = side_by_side(witnesses.iter().map(|witness| has_witness(files, view, volume, *witness)));
-    planted!(HomeNotSampled) || !found.await.contains(&false)
+    find_all(files, view, volume, witnesses).await.iter().all(|found| *found == Found::Witness)
+}
+
+async fn find_all(files: Files<'_, impl Io>, view: &View, volume: &Volume, witnesses: &[Witness]) -> Vec<Found> {
+    if planted!(HomeNotSampled) {
+        return Vec::new();
+    }
+    side_by_side(witnesses.iter().map(|witness| find(files, view, volume, *witness))).await
 }
 
 /// A round that is under way, or that has failed, may have put a later version in its place.
-async fn has_witness(files: Files<'_, impl Io>, view: &View, volume: &Volume, witness: Witness) -> bool {
+async fn find(files: Files<'_, impl Io>, view: &View, volume: &Volume, witness: Witness) -> Found {
     let range = witness.address..witness.address + 1;
     let read = files.io.home(volume, HomeOp::Read(range.clone()), files.purpose).await;
-    let Some(found) = read.ok().and_then(|blocks| Some(blocks.first()?.fingerprint())) else { return false };
+    let Some(found) = read.ok().and_then(|blocks| Some(blocks.first()?.fingerprint())) else {
+        return Found::NoEvidence;
+    };
     if witness.matches(found) {
-        return true;
+        return Found::Witness;
     }
     for layer in view.0.checkpoint.layers.chunks(1).rev() {
         match Map::of_layers(layer, &view.0.map.cache).locate(files, range.clone()).await.pop().map(|it| it.content) {
             Some(content) if content.is_at_home() => break,
-            Some(content) if content.fingerprint() == Some(found) => return true,
+            Some(content) if content.fingerprint() == Some(found) => return Found::Witness,
             _ => {}
         }
     }
-    false
+    let mapped = Map::of_layers(&view.0.checkpoint.layers, &view.0.map.cache).locate(files, range).await.pop();
+    let is_mapped = mapped.is_some_and(|it| it.content.is_at_home() && it.content.fingerprint() == Some(found));
+    if is_mapped || witness.is_damaged(found) { Found::NoEvidence } else { Found::OtherContent }
 }
 
 /// Blocks of earlier passes that haven't been written since, newest first. They show a volume that has gone back,

@@ -4,7 +4,7 @@ use super::budget::Budget;
 use super::compare::{Verdict, compare, compare_part, judge, samples_of};
 use super::edit::{Edit, Finding, closed_segments};
 use super::samples::{Samples, Witness};
-use crate::blocks::{self, HOME_BLOCKS};
+use crate::blocks::{self, HOME_BLOCKS, RANGE_OF_DAMAGE};
 use crate::checkpoint::{Pass, Segment};
 use crate::description::Home;
 use crate::error::{Error, Result};
@@ -15,7 +15,7 @@ use crate::io::{HomeOp, Io, Purpose};
 use crate::map::{LayerBuilder, Map};
 use crate::output::Output;
 use crate::view::View;
-use blockpool_block::{Block, BlockAddr, BlockRange, Set, Volume, mix};
+use blockpool_block::{Block, BlockAddr, BlockRange, Fingerprint, Set, Volume, mix};
 use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
@@ -109,7 +109,7 @@ async fn write_round<I: Io>(
         volume,
         samples: Vec::new(),
         spread: Vec::new(),
-        listed: samples_of(view),
+        listed: Samples { may_be_old: false, ..samples_of(view) },
         kept: Set::default(),
         failure: None,
         has_written: false,
@@ -235,7 +235,8 @@ impl<I: Io> Round<'_, I> {
     /// Gives the extents as they will be once the volume is flushed.
     async fn write(&mut self, group: &[Extent]) -> Result<Vec<Extent>> {
         let stored: Vec<Extent> = group.iter().filter(|extent| extent.content.slot().is_some()).cloned().collect();
-        let mut read = blocks::read_to_copy(self.files, None, &stored).await.into_iter();
+        let (read, former) = futures::join!(blocks::read_to_copy(self.files, None, &stored), self.read_former(&stored));
+        let mut read = read.into_iter();
         let before = self.samples.last().cloned();
         let (mut after, mut ops, mut last) = (group.to_vec(), Vec::new(), None);
         for extent in &mut after {
@@ -266,7 +267,7 @@ impl<I: Io> Round<'_, I> {
         let zeroed = self.zeroed_samples(group).await;
         self.spread.extend(zeroed.iter().map(|sample| sample.range.start));
         let last = last.or(zeroed.first().cloned());
-        self.move_witnesses(&ops, zeroed.first());
+        self.move_witnesses(&ops, zeroed.first(), former);
         let written = [first_blocks(&ops), zeroed].concat();
         self.spread.sort_by_cached_key(|address| mix(*address));
         self.spread.truncate(NEW_SAMPLES);
@@ -286,7 +287,20 @@ impl<I: Io> Round<'_, I> {
         Ok(after)
     }
 
-    fn move_witnesses(&mut self, ops: &[HomeOp], zeroed: Option<&Extent>) {
+    /// What the volume has where the next witness will be, which tells its loss from damage. That costs a read, so only a
+    /// round's first group has it. It is of no use near the last witness, where an old copy may have any earlier version.
+    async fn read_former(&self, stored: &[Extent]) -> Option<(BlockAddr, Fingerprint)> {
+        let run = stored.chunk_by(|before, next| before.range.end == next.range.start).next_back()?;
+        let address = run.chunks(HOME_BLOCKS).next_back()?[0].range.start;
+        let is_far = |earlier: &Witness| earlier.address.abs_diff(address) >= 2 * RANGE_OF_DAMAGE;
+        if self.has_written || self.listed.witnesses.is_empty() || !self.listed.witnesses.iter().all(is_far) {
+            return None;
+        }
+        let read = self.files.io.home(self.volume, HomeOp::Read(address..address + 1), self.files.purpose).await;
+        Some((address, read.ok()?.first()?.fingerprint()))
+    }
+
+    fn move_witnesses(&mut self, ops: &[HomeOp], zeroed: Option<&Extent>, former: Option<(BlockAddr, Fingerprint)>) {
         let zeroes =
             |op: &HomeOp, at| matches!(op, HomeOp::Zero(range) | HomeOp::Allocate(range) if range.contains(&at));
         let mut witnesses = self.listed.witnesses.clone().into_iter();
@@ -294,7 +308,9 @@ impl<I: Io> Round<'_, I> {
         self.listed.witnesses.retain(|witness| Some(*witness) != erased);
         let erased = erased.map(|witness| Extent::one(witness.address, Content::ZEROS_AT_HOME));
         let last = first_blocks(ops).pop().or(zeroed.cloned()).or(erased);
-        last.and_then(|last| Witness::of(&last)).into_iter().for_each(|witness| self.listed.add_witness(witness));
+        let Some(witness) = last.and_then(|last| Witness::of(&last)) else { return };
+        let former = former.filter(|(address, _)| *address == witness.address);
+        self.listed.add_witness(witness.replacing(former.map(|(_, fingerprint)| fingerprint)));
     }
 
     /// Blocks that the group is about to zero. Only one that has data now can show that the volume has lost that.

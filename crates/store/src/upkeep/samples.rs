@@ -12,6 +12,10 @@ const LASTING: usize = 12;
 /// An entry of the stored list with either bit lies beyond every disk's end, where release 0.4.0 passes over it.
 const IS_WITNESS: u64 = 1 << 63;
 const IS_UNCOMPARED: u64 = 1 << 62;
+/// What the witness at the same address has replaced.
+const IS_REPLACED: u64 = IS_WITNESS | IS_UNCOMPARED;
+/// Only beside [`IS_UNCOMPARED`].
+const MAY_BE_OLD: u64 = 1 << 61;
 const ADDRESS_BITS: u32 = 40;
 const DIGEST_BITS: u32 = 22;
 
@@ -22,6 +26,8 @@ pub(super) struct Samples {
     pub witnesses: Vec<Witness>,
     /// The volume has differed, and has since been compared with the map only up to here.
     pub uncompared_from: Option<BlockAddr>,
+    /// The volume has lost a witness. Nothing is written to it until that is back, or the comparison has ended.
+    pub may_be_old: bool,
 }
 
 /// The last write to the volume, which every rollback loses. It carries a part of its fingerprint, so it can be checked
@@ -30,6 +36,8 @@ pub(super) struct Samples {
 pub(super) struct Witness {
     pub address: BlockAddr,
     digest: u64,
+    /// Of the content before. It is kept only if any still older copy would also lack a write far from here.
+    replaced: Option<u64>,
 }
 
 fn low_bits(value: u64, bits: u32) -> u64 {
@@ -44,7 +52,16 @@ impl Witness {
     /// Of the extent's first block.
     pub fn of(written: &Extent) -> Option<Witness> {
         let address = Some(written.range.start).filter(|address| *address < 1 << ADDRESS_BITS)?;
-        Some(Witness { address, digest: digest_of(written.content.fingerprint()?) })
+        Some(Witness { address, digest: digest_of(written.content.fingerprint()?), replaced: None })
+    }
+
+    pub fn replacing(self, former: Option<Fingerprint>) -> Witness {
+        Witness { replaced: former.map(digest_of).filter(|former| *former != self.digest), ..self }
+    }
+
+    /// Whether the loss of this write alone can't explain what is found in its place.
+    pub fn is_damaged(self, found: Fingerprint) -> bool {
+        found != Fingerprint::ZERO && self.replaced.is_some_and(|replaced| replaced != digest_of(found))
     }
 
     pub fn matches(self, fingerprint: Fingerprint) -> bool {
@@ -66,9 +83,14 @@ impl Samples {
         for &entry in stored {
             if entry & IS_WITNESS != 0 {
                 let (address, digest) = (low_bits(entry, ADDRESS_BITS), low_bits(entry >> ADDRESS_BITS, DIGEST_BITS));
-                samples.witnesses.push(Witness { address, digest });
+                if entry & IS_REPLACED != IS_REPLACED {
+                    samples.witnesses.push(Witness { address, digest, replaced: None });
+                } else if let Some(witness) = samples.witnesses.iter_mut().find(|it| it.address == address) {
+                    witness.replaced = Some(digest);
+                }
             } else if entry & IS_UNCOMPARED != 0 {
-                samples.uncompared_from = Some(entry ^ IS_UNCOMPARED);
+                samples.uncompared_from = Some(entry & !(IS_UNCOMPARED | MAY_BE_OLD));
+                samples.may_be_old = entry & MAY_BE_OLD != 0;
             } else {
                 samples.addresses.push(entry);
             }
@@ -80,8 +102,11 @@ impl Samples {
 
     pub fn encode(&self) -> Vec<u64> {
         let witnesses = self.witnesses.iter().map(|it| IS_WITNESS | it.digest << ADDRESS_BITS | it.address);
-        let uncompared = self.uncompared_from.map(|address| IS_UNCOMPARED | address);
-        self.addresses.iter().copied().chain(witnesses).chain(uncompared).collect()
+        let replaced =
+            self.witnesses.iter().filter_map(|it| Some(IS_REPLACED | it.replaced? << ADDRESS_BITS | it.address));
+        let flags = IS_UNCOMPARED | if self.may_be_old { MAY_BE_OLD } else { 0 };
+        let uncompared = self.uncompared_from.map(|address| flags | address);
+        self.addresses.iter().copied().chain(witnesses).chain(replaced).chain(uncompared).collect()
     }
 
     /// The older ones are thinned out evenly, and not dropped from the end: a guest that writes its latest blocks again
