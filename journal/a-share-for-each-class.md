@@ -28,9 +28,9 @@ Batches go oldest first. In the other classes the disks take turns, so a light g
 **A wrong guess.** With the shares, a heavy writer stalled for 2.1 s after a neighbour's death, and its test allows 2. We suspected the commands' share: with 1 to 16 parts the stall was 1.9 to 2.0 s, and with a quarter of a part 1.1 s.
 A trace showed that to be luck. The writer was let in at the pace of all the host's logging, half of which went to the orphan's log and made no room for it. So its buffers ran full. It now gets only its own logs' part, and stalls for 1.1 s.
 
-## Still open
+## Write-back beside logging
 
-**A write-back beside a heavy writer makes logging late on an uneven path.** `blockpool-sim burst` hides that, since its adopted disks wait for fingerprints. These runs had fingerprinting make way at once.
+**A write-back beside a heavy writer made logging late on an uneven path.** `blockpool-sim burst` hid that, since its adopted disks wait for fingerprints. These runs had fingerprinting make way at once.
 They are the oldest write in seconds, for six seeds, with `--hosts 3 --memory-mib 2048 --write-blocks 16 --array-iops 4500 --offered-percent 20 --seconds 36`.
 
 | | `--path longer --writers 2` | `--path jittery --writers 1` | `--path jittery --writers 4 --later-iops 1800` |
@@ -39,9 +39,11 @@ They are the oldest write in seconds, for six seeds, with `--hosts 3 --memory-mi
 | Jobs go only when nothing else waits, and the floor isn't rescaled, much as before | 11.6 to 13.3 | 9.2 to 18.4 | 8.1 to 8.8 |
 | Shares | 13.8 to 14.8 | 10.4 to 25.8 | 7.6 to 21.4 |
 | Shares, and the floor isn't rescaled | the same | the same | 7.9 to 8.4 |
-| **Shares, and a job takes no more than its own between a batch's steps** | 13.8 to 14.8 | 9.4 to 15.4 | 7.5 to 21.4 |
+| Shares, and a job takes no more than its own between a batch's steps | 13.8 to 14.8 | 9.4 to 15.4 | 7.5 to 21.4 |
+| **The same, and a commit counts as a batch under way** | 7.5 to 7.8 | 9.4 to 10.1 | 7.5 to 7.6 |
 
-So the fault is older than the shares, but the first and the last load are worse now. In the last, the array is then only 22% busy. The cause is not traced. Rescaling only from a ratio of 3 changed nothing.
+**A wrong guess.** We blamed the floor's rescaling for the last load, since switching it off helped. Rescaling only from a ratio of 3 changed nothing.
+A trace showed the floor at 100 ops, and not in use: [a job's commit had no floor](bugs/commit-has-no-floor.md). That was the cause in all three loads, and the rescaling stays as it is.
 
 ## Every queue with priorities
 
@@ -53,7 +55,7 @@ So the fault is older than the shares, but the first and the last load are worse
 | A helper's room | Was one for all. Has halves, and a part for each folder. Several askers that fill one helper take their chances with each repeat, and hedge after 2 s |
 | Hedges | Two a second, by chance. Requests that a helper has dropped or refused no longer need one |
 | A disk's one job | Chores take turns, but cleaning [waited for a write-back to succeed](bugs/failing-write-back-fills-array-with-garbage.md). It no longer does. A write-back that hangs on a sound path still holds the slot |
-| A logger's steps | A job's result and its start go before batches, and each is short. Sound |
+| A logger's steps | A job's result and its start go before batches. We took each for short, but [a commit could take 16 s](bugs/commit-has-no-floor.md). It now has the batch's pace |
 | Cleaners on a full array | In order, for at most 5 s each. Sound |
 | Room for writes | The oldest write first, with a part kept for light writers. A heavy writer's pace counted inherited logs, and no longer does |
 | Loading boots | [Cache hits stopped it](bugs/cached-reads-keep-boots-unloaded.md), and now slow it. Over 33 misses or 500 requests to the array a second still stop it for as long as they last, as the manual says |

@@ -93,6 +93,15 @@ fn a_lone_heavy_writer_is_logged_within_ten_seconds_on_a_jittery_path() {
     assert!(figures.worst_unlogged_seconds < 10.0, "the oldest write misses the aim: {figures:?}");
 }
 
+/// With these seeds a round's commit has a large checkpoint to write, and no batch can start meanwhile.
+#[test]
+fn a_heavy_writer_is_logged_within_ten_seconds_while_its_write_back_is_committed() {
+    for path in ["longer --seed 1", "longer --seed 4", "stalling --seed 4"] {
+        let figures = burst(&format!("{STEADY_WRITERS} --write-back --hosts 3 --writers 1 --path {path}"));
+        assert!(figures.worst_unlogged_seconds < 10.0 && figures.longest_write_seconds < 0.1, "{path}: {figures:?}");
+    }
+}
+
 /// On the bare array, four writes of 1 MiB at a time get half of its ops.
 #[test]
 fn a_lone_writer_that_outlasts_its_buffers_gets_two_fifths_of_a_fast_array() {
