@@ -14,4 +14,4 @@ A reader that hangs up by itself leaves nothing behind. In a container, where th
 
 **Test.** The script of this name.
 
-**Cost.** If a reader over TCP has lived through a daemon's restart, the delete of what it read needs `--readers` or `--force`, even after it has ended well. A plain name's reader no longer counts once the host has rebooted.
+**Cost.** If a reader over TCP has lived through a daemon's restart, the delete of what it read needs `--readers` or `--force`, even after it has ended well.

@@ -83,7 +83,9 @@ async fn answer(config: &Path, files: &Files, call: Call<'_>, xml: &str) -> Resu
     if call == Call::Migrate || call == Call::Started && files.loads_memory().unwrap_or(false) {
         readers::ensure_can_migrate(&site, &domain).await?;
     }
-    if is_other_vm && !site.shared_by(&domain).is_empty() {
+    // Its disks may have changed since it was saved.
+    let ends_save = call == Call::Started && site.ledger.has_told_of_save(&domain.uuid);
+    if ends_save || is_other_vm && !site.shared_by(&domain).is_empty() {
         _ = logged(follow_reader(&site, &domain, files, call).await);
     }
     match call {

@@ -9,6 +9,7 @@
 //!
 //! A step that has failed once must outlive a reboot. If the ledger is under /run, it has a second `owed` and `reads` at the
 //! same path under /var/lib. Only there is `saves/VM`: what a VM with no token reads in its save, until the site knows that.
+//! Beside it, `saved/VM` stays until that VM next starts here.
 //!
 //! Each file appears by a rename, so a process that is killed leaves no half of one.
 
@@ -116,7 +117,18 @@ impl Ledger {
 
     /// No names stand for the end of a save. The caller has [`Ledger::lock_for_save`].
     pub fn owe_save(&self, vm: &str, names: &BTreeSet<&str>) -> Result<()> {
-        put_durably(&self.lasting_path("saves", vm), names)
+        put_durably(&self.lasting_path("saves", vm), names)?;
+        let path = self.lasting_path("saved", vm);
+        match names.is_empty() {
+            true if path.exists() => remove(&path),
+            true => Ok(()),
+            false => put_durably(&path, names),
+        }
+    }
+
+    /// Whether the site may have a note of what this VM reads in a save.
+    pub fn has_told_of_save(&self, vm: &str) -> bool {
+        self.lasting_path("saved", vm).exists()
     }
 
     pub fn owed_save(&self, vm: &str) -> Result<Option<BTreeSet<String>>> {

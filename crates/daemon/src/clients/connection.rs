@@ -26,6 +26,13 @@ enum Presence {
     Gone,
     /// It has hung up after a goodbye, and is owed the requests before that.
     Parting,
+    /// Its idle connection over TCP was reset or has timed out. A program that ends would have closed it in order.
+    CutOff,
+}
+
+fn is_networks_doing(error: &io::Error) -> bool {
+    use io::ErrorKind::{ConnectionReset, HostUnreachable, NetworkUnreachable, TimedOut};
+    matches!(error.kind(), ConnectionReset | TimedOut | HostUnreachable | NetworkUnreachable)
 }
 
 pub struct Connection {
@@ -98,9 +105,20 @@ impl Connection {
         (self.pause != Pause::NeedsBytes || self.transmission.has_open_requests()) && self.has_departed()
     }
 
+    /// A client with requests under way connects again at once, unless it has ended.
+    fn is_idle(&self) -> bool {
+        (self.presence, self.pause) == (Presence::Here, Pause::NeedsBytes)
+            && !self.transmission.has_open_requests()
+            && !self.waits_for_client()
+    }
+
     fn departure(&self) -> Option<Stage> {
         let has_said_goodbye = self.pause == Pause::Goodbye || self.presence == Presence::Parting;
-        self.has_departed().then_some(if has_said_goodbye { Stage::Departed } else { Stage::HungUp })
+        self.has_departed().then_some(match self.presence {
+            _ if has_said_goodbye => Stage::Departed,
+            Presence::CutOff => Stage::Broken,
+            _ => Stage::HungUp,
+        })
     }
 
     pub fn is_finished(&self) -> bool {
@@ -148,6 +166,9 @@ impl Connection {
             Ok(())
         });
         self.transmission.note_replay(socket.is_replaying(), shared);
+        if received.as_ref().is_err_and(is_networks_doing) && self.via == Transport::Tcp && self.is_idle() {
+            self.presence = Presence::CutOff;
+        }
         self.socket = received.is_ok().then_some(socket);
         if self.presence == Presence::Gone && understood.is_ok() {
             understood = self.take_unread(shared);

@@ -48,7 +48,9 @@ impl LastingNotes {
 
     /// The receiver gets an error unless the copy is durable. None if this note needs no copy.
     pub fn put(&self, number: u64, note: &Note) -> Option<oneshot::Receiver<()>> {
-        note.outlives_boot().then(|| self.send(number, Some(Note { route: Route::Lost, ..note.clone() })))
+        // A reader over TCP counts after the reboot as it did before it.
+        let route = if note.reading.is_some() && note.route == Route::Tcp { Route::Tcp } else { Route::Lost };
+        note.outlives_boot().then(|| self.send(number, Some(Note { route, ..note.clone() })))
     }
 
     pub fn remove(&self, number: u64, note: &Note) {

@@ -109,6 +109,8 @@ pub enum Stage {
     Departed,
     /// The connection has ended with no goodbye, and not by this daemon's doing.
     HungUp,
+    /// The same, but by a reset or a time-out while it was idle, which is how the network ends one.
+    Broken,
 }
 
 /// The living processes of this machine that hold the token. It goes by the notes, and so needs neither daemon nor etcd.
@@ -385,10 +387,11 @@ impl Drop for Visit {
             Stage::Handshake => {}
             Stage::Connected if is_local => (user.is_awaited, user.nodes) = (true, None),
             Stage::Connected => (user.is_awaited, user.note.route) = (true, Route::Tcp),
+            Stage::Broken if user.is_unseen_reader() => (user.is_awaited, user.note.route) = (true, Route::Tcp),
             // Unless the kernel tells processes apart, the one that was cut off may be another program.
             _ if user.is_unseen_reader() && !is_plain => user.is_awaited &= user.note.hidden.is_none(),
             _ if user.is_cut_off_reader() => {}
-            Stage::HungUp if !is_local || user.is_unseen_reader() => {
+            Stage::HungUp | Stage::Broken if !is_local || user.is_unseen_reader() => {
                 (user.is_awaited, user.note.route) = (true, Route::Lost)
             }
             Stage::HungUp if self.may_mix_contents => (user.is_awaited, user.nodes) = (true, None),
@@ -396,13 +399,14 @@ impl Drop for Visit {
             _ if self.may_mix_contents => {}
             // It may have been a tool that has looked at an idle VM's disk.
             _ if user.is_unseen_writer() && user.is_awaited => user.note.route = Route::Lost,
-            Stage::Departed | Stage::HungUp => user.is_awaited = false,
+            Stage::Departed | Stage::HungUp | Stage::Broken => user.is_awaited = false,
         }
         if user.visits == 0 && !user.is_awaited {
             state.lasting.remove(self.number, &user.note);
             state.users.remove(&self.number);
             state.notebook.remove(self.number);
-        } else if user.visits == 0 && user.note.route == Route::Lost {
+        } else if user.visits == 0 && user.note.route != Route::Unix {
+            drop(state.lasting.put(self.number, &user.note));
             drop(state.notebook.put(self.number, user.note.clone()));
         }
     }

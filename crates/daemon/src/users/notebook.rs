@@ -49,7 +49,7 @@ pub enum Route {
     Unix,
     Tcp,
     /// Its connection over TCP has ended with no goodbye, or with one that may be another program's, or this machine has
-    /// been booted. It may have ended with that.
+    /// been booted and it is no reader over TCP. It may have ended with that.
     Lost,
 }
 

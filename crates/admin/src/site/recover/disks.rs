@@ -1,6 +1,7 @@
-//! What the disks' heads say once the old daemons have left. Nothing here changes a disk.
+//! What the disks' heads say once the old daemons have left.
 
 use super::daemons::Roll;
+use super::older;
 use crate::disks::heads::Glance;
 use crate::folders::{open_at_end, open_closed};
 use crate::names::records::follow_folder;
@@ -16,7 +17,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 /// Few enough that an array of 200 ops a second answers about each in time.
-pub const DISKS_AT_ONCE: usize = 16;
+const DISKS_AT_ONCE: usize = 16;
 /// A folder that hangs must not keep all other disks down.
 const OPEN_WITHIN: Duration = Duration::from_secs(10);
 
@@ -72,9 +73,11 @@ impl Disks {
         self.for_etcd().filter_map(|disk| Some((disk.record.id, disk.head.clone()?))).collect()
     }
 
-    /// With each disk's name and identity.
-    pub fn heads_mut(&mut self) -> impl Iterator<Item = (&str, DiskId, &mut Head)> {
-        self.0.iter_mut().filter_map(|Disk { record, head, .. }| Some((&*record.name, record.id, head.as_mut()?)))
+    /// For an array that may have gone back. Gives a warning for each disk whose folder has not allowed it.
+    pub async fn end_pasts(&mut self, array: &Array, floor: u32) -> Vec<String> {
+        let ends = Vec::from_iter(self.0.iter_mut().map(|disk| disk.end_past(array, floor)));
+        let warnings: Vec<_> = stream::iter(ends).buffer_unordered(DISKS_AT_ONCE).collect().await;
+        warnings.into_iter().flatten().collect()
     }
 
     /// Of the disks whose last writes may be in a daemon's memory alone.
@@ -152,6 +155,26 @@ impl Disks {
 
     fn for_etcd(&self) -> impl Iterator<Item = &Disk> {
         self.0.iter().filter(|disk| disk.state != State::HeldBack)
+    }
+}
+
+impl Disk {
+    async fn end_past(&mut self, array: &Array, floor: u32) -> Option<String> {
+        let name = &self.record.name;
+        let Some(head) = &mut self.head else {
+            let is_settled = matches!(self.state, State::GoneBack | State::Unread(Trouble::NoFolder));
+            return (!is_settled).then(|| {
+                format!(
+                    "{name} keeps its attachments, saved VMs and pinned names, since its folder can't be read; start no VM \
+                     on it until you have mended that, emptied etcd, and recovered again with --allow-older"
+                )
+            });
+        };
+        let error = older::end_past(array, self.record.id, head, floor).await.err()?;
+        Some(format!(
+            "{name} waits, since its attachments can't be ended ({error:#}); mend its folder, and see what `blockpool disk \
+             reopen {name}` would lose"
+        ))
     }
 }
 

@@ -23,8 +23,7 @@ use blockpool_block::ClusterId;
 use blockpool_cluster::etcd::{Etcd, Succession, Vacancy};
 use blockpool_config::Config;
 use daemons::{POLL, Roll};
-use disks::{DISKS_AT_ONCE, Disks, is_lun};
-use futures::{StreamExt, TryStreamExt, stream};
+use disks::{Disks, is_lun};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -94,16 +93,7 @@ async fn rebuild(config: &Config, etcd: &Etcd, vacancy: Vacancy, consent: Consen
     roll.wait_for_leavers(&Notices::new(array.clone(), succession.old)).await?;
     let mut disks = Disks::look(&array, inventory.disks, &roll, consent.folder_is_current).await;
     let is_older = age == Age::Older || age == Age::Unknown && !roll.has_any_answer();
-    if is_older {
-        let end = async |(name, disk, head)| {
-            let ended = older::end_past(&array, disk, head, floor).await;
-            ended.with_context(|| {
-                format!("can't end the attachments of disk {name}; check the array, and run this again")
-            })
-        };
-        let ends = Vec::from_iter(disks.heads_mut().map(end));
-        stream::iter(ends).buffer_unordered(DISKS_AT_ONCE).try_collect::<()>().await?;
-    }
+    let unended = if is_older { disks.end_pasts(&array, floor).await } else { Vec::new() };
     roll.sign_leavers_out(&notices).await;
     rebuild.add(&inventory.images, &disks.records(&inventory.images)).await?;
     rebuild.add_heads(&disks.heads()).await?;
@@ -126,13 +116,16 @@ async fn rebuild(config: &Config, etcd: &Etcd, vacancy: Vacancy, consent: Consen
     rebuild.finish(floor).await?;
 
     notice(&format!("Recovered images: {}, disks: {}.", inventory.images.len(), disks.count()));
-    let of_disks = disks.nameless_images(&inventory.images).chain(disks.problems());
+    let of_disks = disks.nameless_images(&inventory.images).chain(disks.problems()).chain(unended.iter().cloned());
     for problem in inventory.problems.into_iter().chain(of_disks).chain(unread_sets).chain(roll.problem()) {
         notice(&format!("Warning: {problem}."));
     }
     notice(&roll.summary(consent.abandon_hosts));
     notice(&disks.summary());
     notice(match is_older {
+        true if !unended.is_empty() => {
+            "The disks may have gone back. Their attachments, saved VMs and pinned names have ended, except as warned above."
+        }
         true => "The disks may have gone back, so their attachments, saved VMs and pinned names have ended.",
         false => {
             "If the array is an old copy, its disks may have gone back unnoticed, since only etcd could always tell."

@@ -144,6 +144,20 @@ fn a_saved_vm_keeps_what_it_reads_through_a_recovery_with_or_without_a_disk_of_i
 }
 
 #[test]
+fn a_start_ends_the_note_of_a_save_even_if_the_vm_no_longer_reads_the_image() {
+    let cluster = cluster_of_clones();
+    let mut libvirt = Libvirt::new(&cluster, 0, &[]);
+    libvirt.devices = libvirt.blockpool(&["xml", "v101", "--read-only"]).succeeds();
+    libvirt.launch(None, "").unwrap();
+    libvirt.release_with(&libvirt.xml(""), "saved");
+    assert!(cluster.fails("image delete v101").contains("a saved VM reads"));
+    libvirt.devices.clear();
+    libvirt.launch(None, "").unwrap();
+    libvirt.release("shutdown");
+    wait_until("the image is free", || cluster.run(&["image", "delete", "v101"]).is_ok());
+}
+
+#[test]
 fn the_save_of_a_vm_with_no_disk_of_its_own_is_noted_once_etcd_is_back() {
     let cluster = cluster_of_clones();
     let mut libvirt = Libvirt::new(&cluster, 0, &[]);
