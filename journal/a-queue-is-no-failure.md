@@ -46,7 +46,7 @@ The link carried 457 MiB each time. Each row is one run on a busy machine.
 - An ask leaves the window when its home has been silent for 0.7 s, and not by its age. With an age of 0.3 s the window would leak below 55 Mbit/s.
 - **Wrong guess:** that the missing third of the link was guesses. In virtual time the link was clean at once, since that test had no trace. On real hosts 16 guests each prefetched far ahead, while their own reads waited.
 - **Failed at first:** four paused homes cost 2 s, since each was found only when its asks had reached the window. The homes of waiting asks are now pinged too.
-- **Failed at first:** with one queue, at 100 Mbit/s and twice the depth, the link was clean (219 MiB of 231), but a read waited 23 s for a queue of 5 s. It had probably been cut into pieces that each queued anew. Readers now take turns.
+- **Failed at first:** with one queue, at 100 Mbit/s and twice the depth, the link was clean (219 MiB of 231), but a read waited 23 s for a queue of 5 s. It had probably been cut into pieces that each queued anew. Readers now take turns, and the longest wait is 8 s.
 
 Forwarded reads of disks stay in the log's lane. The bulk lane has no heartbeat to judge it by, and a guest may wait for such a read.
 
