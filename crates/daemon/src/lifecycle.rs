@@ -216,6 +216,7 @@ pub async fn start(
         seed: rand::random(),
         time_of_day,
         log_interval: config.redo.interval,
+        reopen_skip: cluster.0 as u16,
         clock_may_stop: host.clock_may_stop.unwrap_or_else(super::clock::may_stop),
         store,
     };

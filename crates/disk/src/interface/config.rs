@@ -19,6 +19,8 @@ pub struct Config {
     pub clock_may_stop: bool,
     /// Epochs' nonces are drawn from it, so no two runs of any hosts may share one.
     pub seed: u64,
+    /// How many epochs' numbers a reopen leaves out. All hosts agree on it, and each recovery of etcd draws it anew (D16).
+    pub reopen_skip: u16,
     /// The time since 1970 at the start. Hosts use it only to hold their latency probes at the same moment.
     pub time_of_day: Duration,
     pub store: blockpool_store::Settings,

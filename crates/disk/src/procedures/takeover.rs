@@ -286,12 +286,16 @@ fn attachments_after(head: &Head, mut change: AttachmentChange, mut seen: u32) -
 fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance) -> Result<Head, Trouble> {
     // D4.
     let newest = if let Aim::Reopen(accepted) = aim { accepted.witnessed.as_ref().unwrap_or(head) } else { head };
-    let number = number_after(newest.epoch.max(log.mark.epoch()))?;
     let tenure = match plan.tenure {
         Wanted::Deleted => Tenure::Deleted,
         Wanted::Closed if log.pieces.is_empty() => Tenure::Closed,
         Wanted::Closed | Wanted::Open => Tenure::Open { owner: disk.io.me, peers: choose_peers(disk, head, log)? },
     };
+    // D16. The array may have gone back behind an earlier reopen. An open epoch has files even if its rename fails, and a
+    // far number would make the folder look old.
+    let skip = if matches!(aim, Aim::Reopen(_)) && tenure == Tenure::Closed { disk.config.reopen_skip } else { 0 };
+    let last = newest.epoch.max(log.mark.epoch());
+    let number = number_after(Epoch { number: last.number.saturating_add(skip.into()), ..last })?;
     // New content would stop the earlier connections too (D16).
     let replaces_content =
         matches!(aim, Aim::Clear { .. }) || matches!(aim, Aim::Reopen(_)) && !planted!(ReopenKeepsTokens);

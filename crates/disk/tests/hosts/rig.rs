@@ -95,6 +95,7 @@ impl Rig {
             me: Incarnation { run, ..incarnation(host) },
             replicas,
             log_interval: Duration::from_secs(5),
+            reopen_skip: 1000,
             clock_may_stop,
             seed: u64::from(run - 1) << 32 | host as u64,
             time_of_day: Duration::ZERO,

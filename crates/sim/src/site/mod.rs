@@ -479,6 +479,7 @@ impl<A> Site<A> {
             seed: self.random.next_u64(),
             time_of_day: Duration::from_nanos(self.now + 100 * SECOND),
             log_interval: blockpool_disk::USUAL_LOG_INTERVAL,
+            reopen_skip: 1000,
             clock_may_stop: false,
             store: Settings { codec: self.setup.codec(), ..Settings::default() },
         };

@@ -28,6 +28,7 @@ impl World {
             sharing: plan.sharing,
             prewarm: true,
             log_interval: plan.log_interval,
+            reopen_skip: 1000,
             clock_may_stop: false,
             seed: self.dice.0.next_u64(),
             time_of_day: self.now.since(Time::default()),
