@@ -3,6 +3,22 @@
 Someone who had made none of the changes read every removed or changed assertion, limit, seed, timing and workload from f928403 to 1d6aa58. Nothing was run for this.
 Paths are under `crates/`. `e2e` is `lab/tests/end_to_end`, and `corners` is `log/tests/corners`.
 
+## Changed after 183ea040
+
+Each was read by a model that had not written it.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `floor/tests.rs`, a longer path | Two tests became one, with 25 and 30 ticks in place of 60 and 100 | Stricter. Three of [the former bounds](the-floors-former-bounds.md) are still not back |
+| `unfenced.rs`, three owners | Its cut-off guest is stopped before the drain | The same assertions, but it no longer drains beside a living idle guest |
+| `array/tests/files/trials.rs` | The mock is told whom to ask | The same assertions, but the mock now decides that a host is absent. Scripts cover the real decision |
+| `golden.rs` | A plain disk has a new baseline, with a witness | As strict. 0.4.0's folder must still open whole |
+| `guide/power_cuts.rs` | `rm -rf`, since a host may sweep meanwhile | As strict |
+| `relayed-reader-of-0-3-0-mixes` | Two more checks | Stricter |
+| `requests_go_on_while_a_region_is_being_replaced` | Replaced by `a_front_end_may_add_and_remove_regions_for_ever` | The delay that it tested was the bug, and served only QEMU, which is not offered those messages |
+| `a_bad_stripe_under_the_last_write_…` | The stripe has strange data, and not zeros | Narrower: zeros there look like a rollback, and now stop write-back. That is a known issue |
+| `identity.rs`, what is built on a LUN | The LUN is mounted read-only while it is adopted | IDENTITY_VERDICT |
+
 ## Changed after dc5e0330
 
 Each was read by a model that had not written it. Nothing was run, except where a row says so.

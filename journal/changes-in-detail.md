@@ -101,7 +101,7 @@ Each was true of its own release.
 - Deleting a disk in a cluster that was recovered from a copy leaves the original alone. A file-by-file copy that has missed a VM's run is refused.
 - A reopen outlasts a stall of etcd, and leaves a disk alone whose holders were only cut off. Cleaning no longer sticks on a tight array. `etcd reset` spares a member that is just getting its vote.
 - A VHDX or qcow2 file that is cut short is not imported. The manual's backups are closed to other users. A delete names the data that a reopen has given up.
-- A host's lost path to the array holds up no drain of a closed disk. Its peers copy its guests' writes to the array, so a power cut meanwhile loses only the usual 10 s, but for three [known issues](../docs/known-issues.md).
+- A host's lost path to the array holds up no drain of a closed disk. Its peers copy its guests' writes to the array, so a power cut meanwhile loses only the usual 10 s, but for three [known issues](../README.md#known-issues).
 - An export no longer steps back after the array has held up a change of hands. A plain disk's trims are written back on a full array. A failed flush of a volume needs no etcd.
 - BlockpoolArrayFull is a critical alert, and BlockpoolWritersThrottled fires for a single guest too.
 - A drain mends an image's lost manifest, and `recover` names an image that has none.

@@ -3,7 +3,7 @@
 That is the last commit that changed the programs of 0.4.0. A model that wrote none of the code played [the check](../check/README.md) on their release build, and these verdicts are model-made.
 The numbers are those of [the list](../docs/promises.md) and of [its sequel's first table](../docs/promises-in-detail.md).
 
-Of 99 promises, **82 held, 3 were BROKEN, and 14 were not checked.** Of those that held here, 18 are broken by a [known issue](../docs/known-issues.md) that no episode provokes.
+Of 99 promises, **82 held, 3 were BROKEN, and 14 were not checked.** Of those that held here, 18 are broken by a [known issue](../README.md#known-issues) that no episode provokes.
 No guest read wrong data, and no acknowledged write was lost against a promise.
 
 | | NBD, seed 66173 | vhost-user, seed 66174 |

@@ -2,7 +2,7 @@
 
 [check/](../check/README.md) plays faults of hosts, the network and etcd. This test aimed at the rest: the commands, the upgrade and an operator's mistakes.
 It read the new code for wrong assumptions, and tried each on real processes: three hosts, N = 1, development builds, and a machine with a load of 130 to 420. So its times are rough.
-It describes the programs as they were just before and after f338185a. 5 and 9 have been mended since, and the [known issues](../docs/known-issues.md) have what is still open.
+It describes the programs as they were just before and after f338185a. 5 and 9 have been mended since, and the [known issues](../README.md#known-issues) have what is still open.
 
 ## What held
 

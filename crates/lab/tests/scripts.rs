@@ -112,13 +112,13 @@ fn all_scripts() -> Result<Vec<Script>> {
 }
 
 fn only_open_bugs_are_listed_and_expected_to_fail() -> Result<()> {
-    let page = fs::read_to_string(format!("{TESTS}/../../../docs/known-issues.md"))?;
+    let page = fs::read_to_string(format!("{TESTS}/../../../README.md"))?;
     for script in all_scripts()? {
         let (name, is_open) = (file_name(&script.path), script.topic() == KNOWN_ISSUES);
         ensure!(script.tag("Symptom").is_some() == is_open, "{name} needs a symptom if, and only if, it is open");
         ensure!(
             page.contains(&format!("{KNOWN_ISSUES}/{name})")) == is_open,
-            "docs/known-issues.md is wrong about {name}"
+            "README.md is wrong about {name}"
         );
     }
     Ok(())
