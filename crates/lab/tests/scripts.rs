@@ -116,10 +116,7 @@ fn only_open_bugs_are_listed_and_expected_to_fail() -> Result<()> {
     for script in all_scripts()? {
         let (name, is_open) = (file_name(&script.path), script.topic() == KNOWN_ISSUES);
         ensure!(script.tag("Symptom").is_some() == is_open, "{name} needs a symptom if, and only if, it is open");
-        ensure!(
-            page.contains(&format!("{KNOWN_ISSUES}/{name})")) == is_open,
-            "README.md is wrong about {name}"
-        );
+        ensure!(page.contains(&format!("{KNOWN_ISSUES}/{name})")) == is_open, "README.md is wrong about {name}");
     }
     Ok(())
 }

@@ -174,10 +174,10 @@ impl Operator {
     }
 }
 
-pub(super) fn source_has_run(disk: &str, incoming: Token) -> String {
+pub(super) fn source_has_run(disk: &str, token: Token) -> String {
     format!(
         "the source has written to disk {disk} since the destination's writes began to wait, and those would land on newer \
-         data; end the destination and run `blockpool disk detach {disk} {incoming}`"
+         data; end the destination and run `blockpool disk detach {disk} {token}`"
     )
 }
 
