@@ -1,13 +1,16 @@
 # migrated-source-is-said-to-have-run
 
+**Open.** One fix was tried and undone.
+
 **Found** by a model that tested the clients.
 
-**How it showed.** After a completed migration, `handover --to` was refused with the advice to end the only copy of the VM.
+**How it shows.** After a completed migration, `handover --to` is refused with the advice to end the only copy of the VM.
 
-**Cause.** The source's daemon had been restarted. QEMU 10 resumed the rings of the VM that had left, and the write that was open there counted as a new one.
+**Cause.** The source's daemon has been restarted. QEMU 10 resumes the rings of the VM that has left, and the write that was open there counts as a new one.
 
-**Fix.** A device knows whether it has taken only requests that its rings held when they were resumed. Until it takes another, its writes count neither for the clock nor in the owner's sealed log (A7).
+**The failed attempt.** A device counted the requests that its rings held when they were resumed. Until it took another, its writes counted neither for the clock nor in the owner's sealed log (A7).
+The script held. But a ring also holds what a running guest has added while its daemon was away, and [such a write was lost](handover-misses-write-made-during-restart.md). A false refusal is less bad, so the excuse was removed.
 
-**Cost.** The peers can't tell such a write from another. If the source's host then dies too, only the handover with the source's token works.
+**Left to try.** A ring's indexes don't say when a request was made. A fix needs to know that the request was there before the destination's writes began to wait.
 
-**Test.** `only_a_request_that_comes_after_its_ring_was_resumed_…`, `a_write_that_a_stopped_source_has_left_open_…`, and the script of this name.
+**Test.** The script of this name in `known_issues/`.

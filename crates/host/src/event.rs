@@ -54,11 +54,6 @@ pub enum Input {
         id: RequestId,
         request: Request,
     },
-    /// Whether all the client's requests so far were open before it connected, and so don't show that its guest runs (A7).
-    Replay {
-        connection: ConnectionId,
-        is_replaying: bool,
-    },
     /// The client has said goodbye or hung up, and the connection stays only for the requests that it has left.
     Depart {
         connection: ConnectionId,

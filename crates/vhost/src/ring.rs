@@ -36,8 +36,6 @@ pub struct Ring {
     queue: Queue,
     /// The heads of the requests that have been taken and have not ended, as the available ring has them.
     open: VecDeque<u16>,
-    /// So many of the requests that it held when it was resumed have yet to be taken.
-    leftovers: u16,
     has_news: bool,
 }
 
@@ -57,10 +55,9 @@ impl Ring {
         queue.set_event_idx(has_event_index);
         queue.set_ready(true);
         queue.set_next_used(queue.used_idx(memory, Acquire)?.0);
-        let mut ring = Ring { number, queue, open: VecDeque::new(), leftovers: 0, has_news: false };
+        let mut ring = Ring { number, queue, open: VecDeque::new(), has_news: false };
         ring.complete_interrupted_end(memory)?;
         ring.queue.set_next_avail(ring.queue.next_used());
-        ring.leftovers = ring.waiting(memory)?;
         Ok(ring)
     }
 
@@ -81,13 +78,7 @@ impl Ring {
             return Err("a request is outside its ring, or is there twice".into());
         }
         self.open.push_back(chain.head_index());
-        self.leftovers = self.leftovers.saturating_sub(1);
         Ok(Some(chain))
-    }
-
-    /// Whether its next request was there already when it was resumed.
-    pub fn has_leftovers(&self) -> bool {
-        self.leftovers > 0
     }
 
     /// The process may die between any two of these stores, or between one and its mark. A migration may then miss the

@@ -158,14 +158,12 @@ impl Connection {
             limit_bytes = limit_bytes.min(self.transmission.awaited_payload_bytes() + LEAN_RECEIVE_BYTES);
         }
         let mut understood = Ok(());
-        self.transmission.note_replay(socket.is_replaying(), shared);
         let received = socket.receive(buffers, limit_bytes, |bytes| {
             if understood.is_ok() {
                 understood = self.take(bytes, shared);
             }
             Ok(())
         });
-        self.transmission.note_replay(socket.is_replaying(), shared);
         if received.as_ref().is_err_and(is_networks_doing) && self.via == Transport::Tcp && self.is_idle() {
             self.presence = Presence::CutOff;
         }

@@ -131,7 +131,6 @@ pub struct Transmission {
     /// What its client has asked to read, in all.
     read_bytes: u64,
     has_refused_write: bool,
-    is_replaying: bool,
     open: Slab<Open>,
     /// Those that the host has not answered. Their keys are the cookies that it is given.
     pieces: Slab<Piece>,
@@ -166,7 +165,6 @@ impl Transmission {
             access,
             read_bytes: 0,
             has_refused_write: false,
-            is_replaying: false,
             open: Slab::new(),
             pieces: Slab::new(),
             open_flushes: 0,
@@ -188,13 +186,6 @@ impl Transmission {
         if let Access::Incoming(token) = self.access {
             shared.incoming_writes.pass_on(&self.writes, &mut shared.writes);
             self.access = Access::Writer(token);
-        }
-    }
-
-    /// While its client only repeats what was open before, its writes don't show that a guest runs (A7).
-    pub fn note_replay(&mut self, is_replaying: bool, shared: &mut Shared) {
-        if std::mem::replace(&mut self.is_replaying, is_replaying) != is_replaying {
-            shared.tell_host(Input::Replay { connection: self.id, is_replaying });
         }
     }
 
@@ -573,8 +564,7 @@ impl Transmission {
             command => (if command.changes_content() { Op::Write } else { Op::Other }, 0),
         };
         self.tap.answer(op, bytes, arrived, now);
-        let is_of_running_writer = matches!(self.access, Access::Writer(_)) && !self.is_replaying;
-        if request.command.changes_content() && failure.is_none() && is_of_running_writer {
+        if request.command.changes_content() && failure.is_none() && matches!(self.access, Access::Writer(_)) {
             self.tap.note_write_of_current_token(arrived);
         }
         match failure {

@@ -64,11 +64,6 @@ impl Wire {
         }
     }
 
-    /// See [`Device::is_replaying`].
-    pub fn is_replaying(&self) -> bool {
-        matches!(self, Wire::Vhost(rings) if rings.is_replaying())
-    }
-
     pub fn is_holding_back(&self) -> bool {
         matches!(self, Wire::Nbd(socket) if socket.is_holding_back())
     }

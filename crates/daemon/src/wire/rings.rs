@@ -50,10 +50,6 @@ impl Rings {
         self.device.rest(interest.read, interest.read && self.write.is_some())
     }
 
-    pub fn is_replaying(&self) -> bool {
-        self.device.is_replaying()
-    }
-
     pub fn has_hung_up(&self) -> bool {
         has_hung_up(self.device.socket())
     }

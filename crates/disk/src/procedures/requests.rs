@@ -66,7 +66,6 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, export: Export) {
             access,
             premise,
             has_departed: false,
-            is_replaying: false,
             writes,
             written_to: 0,
             ranges,

@@ -50,7 +50,6 @@ pub(crate) fn number(disk: &Disk, state: &mut State) {
             if was_throttled {
                 disk.note_wait(Cause::Throttling, 0);
             }
-            *owner.has_only_replayed.get_or_insert(true) &= connection.is_replaying;
             disk.io.stats().blocks_written += pending.piece.entries().len() as u64;
             owner.allowance.spend(disk.io.now(), pending.piece.bytes());
             owner.stream.number(disk, pending);

@@ -20,8 +20,6 @@ pub(crate) struct Connection {
     pub premise: Premise,
     /// Its client has said goodbye or hung up.
     pub has_departed: bool,
-    /// All its requests so far were open before it was made.
-    pub is_replaying: bool,
     /// In order of arrival, but for the first, which may be passing the others (A4).
     pub writes: VecDeque<Write>,
     /// The offset at which its last write ended.

@@ -12,7 +12,7 @@ use crate::policy::admission::Allowance;
 use crate::policy::forecast::Forecast;
 use crate::policy::memory::Charge;
 use crate::runtime::io::Task;
-use blockpool_block::{Block, BlockAddr, Migration, Time};
+use blockpool_block::{Block, BlockAddr, Time};
 use blockpool_hits::Publication;
 use blockpool_store::{Change, Position, Prepared, View};
 use futures::channel::oneshot;
@@ -46,8 +46,6 @@ pub(crate) struct Owner {
     is_replacing: bool,
     /// A try at a change may be the last thing in the folder, where a reopen would find it (S10).
     pub has_stray_change: bool,
-    /// Every write of this epoch was open before its connection was made, so its guest may stand still. None before the first.
-    pub has_only_replayed: Option<bool>,
     pub upkeep: Upkeep,
     pub job_committed_at: Option<Time>,
     /// Other disks need the room that its garbage takes. A disk that logs finds that out by itself (D6).
@@ -121,7 +119,6 @@ impl Owner {
             alterations: VecDeque::new(),
             is_replacing: false,
             has_stray_change: false,
-            has_only_replayed: None,
             upkeep: Upkeep::Idle(None),
             job_committed_at: None,
             owes_room: false,
@@ -226,11 +223,7 @@ impl Owner {
     pub fn seal(self, shared: &Shared) -> (Sealed, Vec<Pending>) {
         let mark = self.marks.as_ref().map_or(self.head.base, |marks| marks.newest().position());
         let oldest_write = self.log.oldest().map(|cut| cut.since);
-        // A7. A migration's destination has the same writes open.
-        let is_excused = self.has_only_replayed == Some(true)
-            && self.head.migration == Migration::DestinationWaits
-            && self.head.reserved().is_none();
-        let has_new_write = self.stream.has_new_write() && !is_excused;
+        let has_new_write = self.stream.has_new_write();
         let uncommitted = self.stream.end(shared);
         // They may go on with the last cut, which must stay within its bound (D5).
         let more_writes = uncommitted.iter().map(|pending| pending.piece.entries().len()).sum();

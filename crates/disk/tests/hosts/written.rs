@@ -97,17 +97,6 @@ fn a_source_goes_on_after_a_refused_handover_and_may_migrate_again() {
 }
 
 #[test]
-fn a_write_that_a_stopped_source_has_left_open_is_no_sign_that_it_runs() {
-    for runs in [false, true] {
-        let (mut rig, disk, source, incoming) = waiting_destination(Head::VERSION_FLOOR);
-        rig.give(0, rig.now, move |disks| disks.handle_replay(source.connection, true));
-        rig.write(source, 4, 1);
-        rig.give(0, rig.now, move |disks| disks.handle_replay(source.connection, !runs));
-        assert_eq!(refusal(&mut rig, disk, HandoverTo(incoming)), runs.then_some(Refusal::SourceHasRun));
-    }
-}
-
-#[test]
 fn nothing_is_noted_below_the_floor() {
     let (mut rig, disk, source, _) = waiting_destination(Head::VERSION_FLOOR - 1);
     rig.write(source, 4, 1);

@@ -80,8 +80,6 @@ pub struct Device {
     has_complained: bool,
     /// None of its rings has run yet.
     is_new: bool,
-    /// The guest has made a request since its ring was resumed.
-    has_guest_run: bool,
     start_standby: StartStandby,
     /// Without it, all memory is taken to be shared.
     find_private_mappings: Option<FindPrivateMappings>,
@@ -122,7 +120,6 @@ impl Device {
             has_owner: false,
             has_complained: false,
             is_new: true,
-            has_guest_run: false,
             start_standby,
             find_private_mappings,
             is_checking_memory: false,
@@ -205,23 +202,13 @@ impl Device {
         std::thread::Builder::new().name("memory-check".into()).spawn(check).map(drop)
     }
 
-    /// Whether all requests so far were on their rings when those were resumed. QEMU also resumes those of a VM that has
-    /// migrated away.
-    pub fn is_replaying(&self) -> bool {
-        !self.has_guest_run
-    }
-
     /// The next request, from each ring in turn.
     pub fn take(&mut self) -> io::Result<Option<Request>> {
         let (mut empty_rings, mut answered) = (0, 0);
         while empty_rings < self.queues.len() && answered < STEPS_PER_TURN && self.has_room() {
             let queue = self.next_queue;
             self.next_queue = (queue + 1) % self.queues.len();
-            let mut is_leftover = false;
-            let take = |ring: &mut Ring, memory: &Memory| {
-                is_leftover = ring.has_leftovers();
-                ring.take(memory)?.map(Buffers::of).transpose()
-            };
+            let take = |ring: &mut Ring, memory: &Memory| ring.take(memory)?.map(Buffers::of).transpose();
             let taken = self.on_serving_ring(queue, take)?;
             if let (Some(taken), Some(Stop { waiting: Some(waiting), .. })) = (&taken, &mut self.stopping) {
                 *waiting = if taken.is_some() { *waiting - 1 } else { 0 };
@@ -230,7 +217,6 @@ impl Device {
                 empty_rings += 1;
                 continue;
             };
-            self.has_guest_run |= !is_leftover;
             let (tag, held_segments) = (Tag(self.open.vacant_key()), buffers.held_segments());
             let understood = guarded(&self.memory, || buffers.understand(&self.memory, &self.disk, tag))?;
             self.held_segments += held_segments;

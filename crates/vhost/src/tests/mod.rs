@@ -121,20 +121,6 @@ fn the_next_device_takes_exactly_the_requests_that_the_last_has_left_open() {
 }
 
 #[test]
-fn only_a_request_that_comes_after_its_ring_was_resumed_shows_that_the_guest_runs() {
-    let mut guest = Guest::default();
-    let device = guest.connect(false);
-    submit_reads(&guest, 2);
-    drop(device);
-    let mut device = guest.connect(false);
-    let open = take_all(&mut device);
-    assert_eq!((open.len(), device.is_replaying()), (2, true));
-    open.iter().for_each(|request| device.end(request.tag, true).unwrap());
-    submit_reads(&guest, 1);
-    assert_eq!((take_all(&mut device).len(), device.is_replaying()), (1, false));
-}
-
-#[test]
 fn a_ring_stops_only_once_its_requests_have_ended_and_takes_no_more() {
     let mut guest = Guest::default();
     let mut device = guest.connect(false);
