@@ -17,7 +17,8 @@ Each was read by a model that had not written it.
 | `relayed-reader-of-0-3-0-mixes` | Two more checks | Stricter |
 | `requests_go_on_while_a_region_is_being_replaced` | Replaced by `a_front_end_may_add_and_remove_regions_for_ever` | The delay that it tested was the bug, and served only QEMU, which is not offered those messages |
 | `a_bad_stripe_under_the_last_write_…` | The stripe has strange data, and not zeros | Narrower: zeros there look like a rollback, and now stop write-back. That is a known issue |
-| `identity.rs`, what is built on a LUN | The LUN is mounted read-only while it is adopted | IDENTITY_VERDICT |
+| `identity.rs`, what is built on a LUN | The LUN is mounted read-only while it is adopted | As strict. It is writable again before each refusal. The old form adopted what is now rightly refused |
+| `guide/running_vms.rs` | Two tests also run the guide's new `detach --readers` | As strict, once that was moved behind the delete |
 
 ## Changed after dc5e0330
 

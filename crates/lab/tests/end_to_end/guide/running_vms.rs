@@ -196,9 +196,9 @@ pub fn disks_are_deleted_and_their_neighbours_spared(guide: &Procedure) {
     assert!(site.listed("disk", "vm1").is_none() && site.listed("disk", "vm3").is_none());
     site.assert_holds("hv3", "vm2", &vm2.stop().1);
     site.detach("vm2");
-    site.run(guide.quoted("--readers").with("DISK", "vm2"));
 
     site.run(delete);
+    site.run(guide.quoted("--readers").with("DISK", "vm1.data"));
     assert_nothing_lost(&site, "array", [neighbour]);
     assert_eq!(site.sh(ANY, "cd /srv/blockpool; find . -name '*vm[123]*'; ls _blockpool-disks"), "./vm1.data\n");
 }
