@@ -63,7 +63,7 @@ Rows marked *read* were judged from the code and its constants, and not tried un
 | Other questions to an owner, 250 ms | Small, and done once for each tag. They now wait while other answers arrive |
 | A peer's takeover beside an attach, and the command's 60 s | Fixed |
 | A call to etcd, 0.8 s, and a renewal, 0.7 s | Fixed |
-| Going back to a peer that has failed a log | Fixed |
+| Going back to a peer that has failed a log | Open: [the fix was undone](bugs/disk-goes-round-half-broken-rack.md) |
 | A home that was passed by is asked again each second | Sound: one open ask at most (read) |
 | An append, 0.3 s, and an errand, 250 ms | Sound: both wait for a later answer in their lane (read) |
 | Hedges through helpers, 2 s | Sound: one each half second, and they back off. It is a ration of its own (read) |

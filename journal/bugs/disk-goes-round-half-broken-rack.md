@@ -6,8 +6,6 @@
 
 **Cause.** The far host answered heartbeats again as soon as its jammed link was made anew, and nothing remembered that it had just failed a log.
 
-**Fix.** From its second such failure on, a host is chosen last for 4 s, and twice as long each time, up to 64 s. The guest now stalls twice in those 30 s, and later once a minute. See [A queue is no failure](../a-queue-is-no-failure.md).
+**An attempt, undone** (935ae7d7). From its second such failure on, a host was chosen last for 4 s, and twice as long each time, up to 64 s. The guest stalled twice in 30 s, and not 14 times. But mere pauses then [kept both copies in one rack](pauses-keep-peer-in-owners-rack.md). The missing fact is whether large packets pass: a padded heartbeat would tell, and needs a new message.
 
-**Cost.** After a repair, a disk may keep its near peer for another minute. Each try still costs one stall: a padded heartbeat would spare that, but needs a new message.
-
-**Test.** `a_peer_whose_link_loses_large_packets_…` in `disk/tests/hosts/overload.rs`, and the script of this name.
+**Test.** `a_peer_whose_link_loses_large_packets_…` in `disk/tests/hosts/overload.rs`, and the script of this name. Both are expected to fail.

@@ -11,7 +11,7 @@ use crate::file::{File, FileId, Kind};
 use crate::files::{Files, side_by_side};
 use crate::header::Body;
 use crate::io::{Io, Purpose};
-use crate::map::Source;
+use crate::map::{PageCache, Source};
 use crate::output::{Numbers, spare_of};
 use crate::position::{Epoch, Position};
 use crate::rescue::{write_header, write_log};
@@ -45,9 +45,10 @@ impl Spare {
 
 /// Makes a rescue of a whole copy that has all of its peer's sealed log, with a header that names the copy's files (S9).
 ///
-/// `holder` is as for [`rescue`](crate::rescue()), which may follow if this fails.
+/// It reads the copy through, since the peer then lets its own go. `holder` is as for [`rescue`](crate::rescue()), which may follow if this fails.
 pub async fn rescue_from_spare(
     io: &impl Io,
+    pages: &PageCache,
     disk: DiskId,
     holder: u8,
     copy: Position,
@@ -58,6 +59,9 @@ pub async fn rescue_from_spare(
     let (Body::Rescue(rescued), [mark]) = (&header.body, &header.trail[..]) else {
         return Error::refused("that is no spare copy");
     };
+    if lay_over(files, &View::open(io, pages, disk, *mark).await?, copy).await?.is_none() {
+        return Error::refused("that spare copy is damaged");
+    }
     let file = Numbers::for_rescue(copy.epoch, holder).last(Kind::Log);
     write_header(files, file, *mark, 0, rescued.clone(), settings).await
 }

@@ -172,7 +172,7 @@ impl Ledger {
         put(&self.path("lineage", vm), &())
     }
 
-    /// See [`super::stamp::Stamp::has_lineage`].
+    /// See `Stamp::has_lineage`.
     pub fn has_lineage(&self, vm: &Uuid) -> bool {
         self.path("lineage", vm).exists()
     }

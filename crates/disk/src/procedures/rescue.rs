@@ -82,7 +82,9 @@ async fn write_from_spare(
 ) -> Option<Position> {
     // A stopping host's rescue may wait long for its taker, and is better off as a second copy.
     let (SpareCopy::OfAll(copy), INTERIM_HOLDER..) = (spare, holder) else { return None };
-    let position = blockpool_store::rescue_from_spare(array, disk.id(), holder, copy, disk.config.store).await.ok()?;
+    let position = blockpool_store::rescue_from_spare(array, &disk.pages, disk.id(), holder, copy, disk.config.store)
+        .await
+        .ok()?;
     (!is_folder_old(disk, copy.epoch(), mark).await).then_some(position)
 }
 

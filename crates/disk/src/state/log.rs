@@ -201,11 +201,6 @@ impl Log {
     }
 
     /// Oldest first.
-    pub fn each_cut(&self) -> impl Iterator<Item = &Cut> {
-        self.cuts.iter()
-    }
-
-    /// Oldest first.
     pub fn closed_cuts(&self) -> impl Iterator<Item = &Cut> {
         self.cuts.iter().filter(|cut| cut.is_closed)
     }

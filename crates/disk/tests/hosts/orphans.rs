@@ -122,6 +122,26 @@ fn spare_copies_take_room_only_until_the_owner_has_logged_their_writes() {
 }
 
 #[test]
+fn a_takeover_passes_over_a_damaged_spare_copy() {
+    let (mut rig, disk, client) = without_etcd();
+    let folder = blockpool_block::Folder::Disk(disk);
+    rig.write(client, 2, 254);
+    let earlier = rig.array.files(folder);
+    rig.cut_off([0]);
+    rig.run(20);
+    let new = rig.array.files(folder).into_iter().filter(|file| !earlier.contains(file));
+    let copies = new.filter_map(|file| Some((rig.array.file(folder, &file)?, file)));
+    let (mut bytes, largest) = copies.max_by_key(|(bytes, _)| bytes.len()).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    rig.array.set_file(folder, &largest, Some(&bytes));
+    rig.faults.etcd_calls_left = None;
+    rig.kill(0);
+    rig.run(20);
+    assert!(rig.outlives_power_cut_and_reopen(disk, 256));
+}
+
+#[test]
 fn writes_of_a_spare_copy_outlive_a_power_cut_at_any_moment_of_a_takeover() {
     for (is_taken_by_third, writes_again) in [(false, false), (true, false), (false, true)] {
         let (mut rig, disk, client) = without_etcd();

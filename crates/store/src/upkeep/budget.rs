@@ -54,7 +54,7 @@ impl Budget {
     pub const UNLIMITED: Budget =
         Budget { only: None, need: Need::AtMost(0), given_back: 0, surplus: None, unasked: 0 };
 
-    /// For the oldest segments whose live blocks take half of the free room, or else for the oldest one if that fits.
+    /// For the oldest segments whose live blocks take half of the free room, or else for the oldest one or all if that fits.
     /// Of `all` the disk's segments, the round can empty `segments`.
     pub async fn new<I: Io>(
         output: &Output<'_, I>,
@@ -98,8 +98,12 @@ impl Budget {
             return budget(Some(fitting), Need::AtMost(need), given_back);
         }
         let oldest = segments[0];
-        let holes = holes(output.files, volume, map, |file| file == oldest.file).await?;
-        budget(Some(Set::from_iter([oldest.file])), Need::Holes(holes), size(oldest))
+        let of_oldest = holes(output.files, volume, map, |file| file == oldest.file).await?;
+        match budget(Some(Set::from_iter([oldest.file])), Need::Holes(of_oldest), size(oldest)) {
+            // The later segments may give back more than the oldest one's growth.
+            Err(Error::Full) => budget(None, Need::Holes(holes(output.files, volume, map, |_| true).await?), all),
+            budget => budget,
+        }
     }
 
     /// The most blocks that the next group may have. It fails once others have taken half of what was left over, which
