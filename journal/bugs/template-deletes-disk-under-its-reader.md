@@ -9,3 +9,6 @@
 **Test.** The script of this name.
 
 **Cost.** Neither command can be forced, so the reader must end first.
+
+**What went wrong at first.** The guard also counted a living process whose connection had ended with its daemon. Such a process may never reconnect, so the release was refused for good.
+The check's `power_cut` and `failing_array` failed on that (P23). Only a connected reader counts now. One that is between two connections when the disk goes gets errors, and the content is in the volume or the image.

@@ -14,6 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::Array;
 use blockpool_block::{DiskId, DiskRecord, Image, Token, Volume, VolumeId};
 use blockpool_cluster::etcd::{Saver, Versions};
+use blockpool_cluster::links::Reader;
 use blockpool_disk::{Head, Tenure};
 use blockpool_store::{Content, Description, Purpose, Snapshot};
 use std::collections::{BTreeMap, BTreeSet};
@@ -199,9 +200,15 @@ impl<'a> Guard<'a> {
     }
 
     /// The texts end the refusals for a reader that is connected, and for one on a silent host.
-    async fn ensure_unread(&self, disk: &DiskRecord, if_connected: &str, if_silent: &str) -> Result<()> {
+    async fn ensure_unread(
+        &self,
+        disk: &DiskRecord,
+        counts: fn(&Reader) -> bool,
+        if_connected: &str,
+        if_silent: &str,
+    ) -> Result<()> {
         let (name, readers) = (&disk.name, self.readers.or_else(self.ask_for_readers()).await?);
-        if let Some(reader) = readers.connected.iter().find(|it| it.reader.disk == disk.id) {
+        if let Some(reader) = readers.connected.iter().find(|it| it.reader.disk == disk.id && counts(&it.reader)) {
             bail!("disk {name} is being read by {reader}; end that reader{if_connected}");
         }
         if let Some(host) = readers.noted.get(&disk.id) {
@@ -219,14 +226,22 @@ impl<'a> Guard<'a> {
             return Ok(());
         }
         self.ensure_no_save_reads_any_of(&disk.name).await?;
-        self.ensure_unread(disk, ", or add --force", "if the reader has ended, add --force").await?;
+        self.ensure_unread(disk, |_| true, ", or add --force", "if the reader has ended, add --force").await?;
         // A VM that was saved while the hosts were asked is no longer among their readers.
         self.ensure_no_save_reads_any_of(&disk.name).await
     }
 
     /// The same for a disk that is copied. What a saved VM reads of it is not lost.
+    ///
+    /// Nothing forces this, so a process that has lost its connection doesn't count. It might never end.
     pub async fn ensure_no_client_reads(&self, disk: &DiskRecord) -> Result<()> {
-        self.ensure_unread(disk, ", and run this again", "if it is off, run `blockpool fence HOST --powered-off`").await
+        self.ensure_unread(
+            disk,
+            |it| !it.is_idle,
+            ", and run this again",
+            "if it is off, run `blockpool fence HOST --powered-off`",
+        )
+        .await
     }
 
     pub fn of_desktops(self) -> Guard<'a> {

@@ -17,6 +17,9 @@ pub struct Reader {
     /// It has no connection, and its host can't see whether it has ended.
     #[serde(default)]
     pub is_cut_off: bool,
+    /// It has no connection. Its process may live on without ever making another.
+    #[serde(default)]
+    pub is_idle: bool,
 }
 
 /// What a client without a token reads.

@@ -239,8 +239,10 @@ impl Users {
     }
 
     pub fn readers(&self) -> Vec<Reader> {
-        let reader =
-            |it: &User| Some(Reader { is_cut_off: it.visits == 0 && it.is_unseen_reader(), ..it.note.reader()? });
+        let reader = |it: &User| {
+            let is_idle = it.visits == 0;
+            Some(Reader { is_idle, is_cut_off: is_idle && it.is_unseen_reader(), ..it.note.reader()? })
+        };
         self.living(User::counts_as_reader).iter().filter_map(reader).collect()
     }
 

@@ -64,6 +64,7 @@ impl Note {
             pid,
             vm: self.process.and_then(Process::vm),
             is_cut_off: false,
+            is_idle: false,
         })
     }
 

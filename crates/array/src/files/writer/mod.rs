@@ -28,10 +28,11 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use wire::{Action, Reply, Request, Start};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
+const THREADS_END_WITHIN: Duration = Duration::from_secs(1);
 
 /// Dropping it tells the process to finish.
 pub struct Writer {
@@ -157,7 +158,7 @@ fn watch(writer: &Weak<Writer>, mut child: Child, mut stand_in: StandIn<MarkFile
     if let Some(writer) = writer.upgrade() {
         writer.finish();
         writer.channels.break_all();
-        let has_finished = matches!(child.try_wait(), Ok(Some(status)) if status.success());
+        let has_finished = has_exited_well(&mut child);
         writer.has_died.store(!has_finished, Ordering::Release);
         if !has_finished {
             tracing::warn!("the writer process has died; another takes its place");
@@ -184,6 +185,23 @@ fn watch(writer: &Weak<Writer>, mut child: Child, mut stand_in: StandIn<MarkFile
 
 /// A killed process can't be waited for while one of its threads is stuck in the kernel, but its first thread has gone.
 fn is_alive(child: &mut Child) -> bool {
-    let is_zombie = |pid| procfs::process::Process::new(pid).and_then(|it| it.stat()).is_ok_and(|it| it.state == 'Z');
-    matches!(child.try_wait(), Ok(None)) && !is_zombie(child.id().cast_signed())
+    matches!(child.try_wait(), Ok(None)) && !first_thread(child).is_some_and(|it| it.state == 'Z')
+}
+
+/// After an orderly exit, too, the first thread may go a moment before the others.
+///
+/// Its exit code reads as 0 to those who may not trace it, so only the status of the whole process proves success.
+fn has_exited_well(child: &mut Child) -> bool {
+    let began = Instant::now();
+    while matches!(child.try_wait(), Ok(None))
+        && first_thread(child).is_some_and(|it| it.exit_code == Some(0))
+        && began.elapsed() < THREADS_END_WITHIN
+    {
+        thread::sleep(CHECK_EVERY);
+    }
+    matches!(child.try_wait(), Ok(Some(status)) if status.success())
+}
+
+fn first_thread(child: &Child) -> Option<procfs::process::Stat> {
+    procfs::process::Process::new(child.id().cast_signed()).and_then(|it| it.stat()).ok()
 }
