@@ -63,6 +63,17 @@ Going under 20 minutes needs a cheaper `interrupted_commands`. Half of its time 
 | `half-certificates-outgrow-memory` | [The flood adds 17 to 19 MiB of 23](attachments-tests-known.md), and less when it is starved |
 | `handover-waits-for-notices` | Still the likeliest to fail. One move in five may take a second. The first takes 0.99 s and the others 0.8, and one that meets the disk's first batch 0.5 s more. The cause is R35's notices, which go with the redo log |
 
+## Halves of the machine
+
+By 183ea040 CI had grown to 57 minutes. The order above has changed in four ways, and no check was dropped.
+
+- `interrupted_commands` starts at once, with 32 labs on the lower half of the cores. `nice` could not hold it back, since each of a lab's processes is a session. NFS has the upper half.
+- 22 scripts run at once.
+- The timed tests wait until the idle parts have ended.
+- The run has a pid namespace of its own, so no pid comes round to a stranger's process.
+
+A first try without the halves drove the load to between 300 and 800. The kernel killed a test for want of memory, and the run was given up. Each pacing test takes up to 8 GB.
+
 ## A crash at the end of a command
 
 In the second run one of 231 series failed, because `blockpool drain` ended with SIGSEGV. The kernel's log had the instructions: a `lock cmpxchg`, and then a read of the same structure, which was unmapped by then.
