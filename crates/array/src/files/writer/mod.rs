@@ -185,7 +185,7 @@ fn watch(writer: &Weak<Writer>, mut child: Child, mut stand_in: StandIn<MarkFile
 
 /// A killed process can't be waited for while one of its threads is stuck in the kernel, but its first thread has gone.
 fn is_alive(child: &mut Child) -> bool {
-    matches!(child.try_wait(), Ok(None)) && !first_thread(child).is_some_and(|it| it.state == 'Z')
+    matches!(child.try_wait(), Ok(None)) && first_thread(child).is_none_or(|it| it.state != 'Z')
 }
 
 /// After an orderly exit, too, the first thread may go a moment before the others.
