@@ -74,6 +74,9 @@ By 183ea040 CI had grown to 57 minutes. The order above has changed in four ways
 
 A first try without the halves drove the load to between 300 and 800. The kernel killed a test for want of memory, and the run was given up. Each pacing test takes up to 8 GB.
 
+At 779585e6 a run took 2,120 s. The parts ended after these many seconds: the build 192, NFS 623, the scoreboard 884, no clock 952, the check 1,062, the others 1,602, the commands 1,878, and the timed tests 2,120.
+So `interrupted_commands` is still the longest part. Its last series run on a nearly idle machine.
+
 ## A crash at the end of a command
 
 In the second run one of 231 series failed, because `blockpool drain` ended with SIGSEGV. The kernel's log had the instructions: a `lock cmpxchg`, and then a read of the same structure, which was unmapped by then.

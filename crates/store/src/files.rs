@@ -27,7 +27,8 @@ pub(crate) fn side_by_side<F: Future>(work: impl IntoIterator<Item = F>) -> impl
 }
 
 fn so_many_at_once<F: Future>(most: usize, work: impl IntoIterator<Item = F>) -> impl Future<Output = Vec<F::Output>> {
-    stream::iter(work.into_iter().collect::<Vec<F>>()).buffered(most).collect()
+    // Without boxes each future would take its room twice, and the queue that much again for itself.
+    stream::iter(work.into_iter().map(Box::pin).collect::<Vec<_>>()).buffered(most).collect()
 }
 
 /// Which file a read must reach.

@@ -40,8 +40,8 @@ pub(crate) async fn run(disk: &Disk, command: Command) -> Result<Outcome> {
     let head = match command {
         Command::LookUp => return look_up(disk).await,
         Command::Guess => return race(look_up(disk), Box::pin(keep_guessing(disk))).await,
-        Command::Survey => return Ok(Outcome::Prospect(Box::new(reopen::survey(disk).await?.0))),
-        Command::Create(description) => create(disk, description).await,
+        Command::Survey => return Ok(Outcome::Prospect(Box::new(Box::pin(reopen::survey(disk)).await?.0))),
+        Command::Create(description) => Box::pin(create(disk, description)).await,
         Command::ChangeAttachments { change, marks, seen } => change_attachments(disk, change, marks, seen).await,
         Command::Switch { switches, seen } => {
             check_not_served_elsewhere(disk).await?;
@@ -54,10 +54,10 @@ pub(crate) async fn run(disk: &Disk, command: Command) -> Result<Outcome> {
             Ok(drained)
         }
         Command::Tidy => match look(disk).await? {
-            head if head.tenure == Tenure::Closed => tidy::run(disk, head).await,
+            head if head.tenure == Tenure::Closed => Box::pin(tidy::run(disk, head)).await,
             _ => own(disk).await,
         },
-        Command::MakeRoom => tidy::make_room(disk).await,
+        Command::MakeRoom => Box::pin(tidy::make_room(disk)).await,
         Command::Alter { change, seen } => alter(disk, change, seen).await,
         Command::Learn(head) => {
             disk.learn(&head);
@@ -233,7 +233,7 @@ async fn drain(disk: &Disk, needs_volume: bool) -> Result<Head> {
             let written_back = async {
                 loop {
                     let found = confirmed(disk, wanted.clone(), durable(disk, wanted.clone()).await?).await?;
-                    if !needs_volume || confirm_volume(disk, &found.0, found.1).await? {
+                    if !needs_volume || Box::pin(confirm_volume(disk, &found.0, found.1)).await? {
                         return Ok(found);
                     }
                 }
