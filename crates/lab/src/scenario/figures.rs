@@ -30,8 +30,11 @@ pub fn common(seen: &Observation, scale: &Scale) -> Findings {
     let all = Readings::sum(&seen.hosts);
     let [logged_s, drain_s] = [seen.logged(), seen.drain].map(|time| time.as_ref().map(Duration::as_secs_f64));
     let peak_mib = all.peak(Measure::DirtyBytes) / MIB;
+    let oldest_s = seen.hosts.iter().map(|host| host.peak(Measure::OldestUnlogged)).fold(0.0, f64::max);
+    let dirty =
+        json!({ "peak_mib": peak_mib, "oldest_unlogged_s": oldest_s, "logged_s": logged_s, "drain_s": drain_s });
     findings
-        .with("dirty", json!({ "peak_mib": peak_mib, "logged_s": logged_s, "drain_s": drain_s }))
+        .with("dirty", dirty)
         .with("attach_us", if outcome.attaches.count() > 0 { latency_us(&outcome.attaches) } else { Value::Null })
         .with("wait_split_s", causes::figures(&Vec::from_iter(ordinary()), &outcome.desktops, &seen.hosts))
         .with("moved", moved(seen, &all))

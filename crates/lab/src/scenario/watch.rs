@@ -43,6 +43,7 @@ measures! {
     DistinctImageBlocksRead: Counter "array_distinct_image_blocks_read_total" "",
     ArrayBusySeconds: Counter "array_busy_seconds_total" "",
     UnloggedBytes: Gauge "blockpool_unlogged_bytes" "",
+    OldestUnlogged: Gauge "blockpool_oldest_unlogged_seconds" "",
     AheadFromArray: Counter "blockpool_prefetched_bytes_total" "\"array\"",
     AheadFromArrayUsed: Counter "blockpool_prefetched_used_bytes_total" "\"array\"",
     AheadFromHosts: Counter "blockpool_prefetched_bytes_total" "\"hosts\"",
