@@ -219,6 +219,7 @@ impl Driver {
         self.errands.end_abandoned().for_each(|input| self.host.handle(now, input));
         self.shards.review_clients(|disk| self.host.known_head(disk).map(|head| head.attachments));
         self.activity.review(|| Reads::of(&self.host.status()), || self.host.oldest_unlogged());
+        self.shards.review_polling(now, || self.activity.total_traffic());
         self.array_watch.handle_mounts(self.background.array.mounts());
         let probes = self.array_watch.poll_probes(now, || self.shards.probes());
         probes.into_iter().for_each(|probe| self.background.probe(probe));

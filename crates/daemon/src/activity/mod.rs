@@ -7,7 +7,7 @@ mod tests;
 
 use super::opened::Opened;
 use blockpool_block::{DiskId, Map, Time, Token, VolumeName};
-use blockpool_figures::{Boot, Cause, ExportTraffic, Meter, Period, Reads, Usage};
+use blockpool_figures::{Boot, Cause, ExportTraffic, Meter, Period, Reads, Traffic, Usage};
 use blockpool_host::Export;
 use boots::Boots;
 use std::collections::{BTreeMap, VecDeque};
@@ -184,6 +184,10 @@ impl Activity {
             since_last_write: it.meter.last_write().map(|last| now.since(last)),
         };
         self.exports.iter().map(|(name, it)| (name.to_string(), of(it))).collect()
+    }
+
+    pub fn total_traffic(&self) -> Traffic {
+        self.exports.values().fold(Traffic::default(), |sum, it| sum.zip(it.meter.traffic(), u64::saturating_add))
     }
 
     pub fn recent_reads(&self, since_start: Reads) -> Reads {

@@ -1,11 +1,13 @@
 //! Looking for a guest's next request, or for its answer, for a moment before sleeping (journal/polling.md).
 //!
-//! Waking a thread takes many times as long as serving a hit. So a thread polls if three things hold: it has just
-//! worked for a guest, its last such waits were mostly short, and the machine has a core to spare. A mistake here costs
-//! only time.
+//! Waking a thread takes many times as long as serving a hit. So a thread polls if four things hold: it has just
+//! worked for a guest, its last such waits were mostly short, the guests don't mainly wait for something slower, and
+//! the machine has a core to spare. A mistake here costs only time.
 
+mod latency;
 mod spare_cores;
 
+pub use latency::Latency;
 pub use spare_cores::{PollingStats, SpareCores};
 
 use crate::clock;

@@ -30,6 +30,7 @@ pub struct PollingStats {
 struct Shared {
     allowed: AtomicUsize,
     polling_workers: AtomicUsize,
+    is_needless: AtomicBool,
     /// A thread has asked for a core since the last review.
     is_wanted: AtomicBool,
     wanted: Notify,
@@ -54,9 +55,17 @@ impl SpareCores {
         self.0.allowed.store(threads, Relaxed);
     }
 
+    /// While polling would gain guests nothing, none is lent.
+    pub fn set_needless(&self, is_needless: bool) {
+        self.0.is_needless.store(is_needless, Relaxed);
+    }
+
     /// The first is kept for the driver.
     pub fn borrow(&self, is_driver: bool) -> Option<Loan<'_>> {
         let shared = &*self.0;
+        if shared.is_needless.load(Relaxed) {
+            return None;
+        }
         if !shared.is_wanted.load(Relaxed) && !shared.is_wanted.swap(true, Relaxed) {
             shared.wanted.notify_one();
         }
@@ -182,6 +191,8 @@ mod tests {
         assert!(cores.borrow(false).is_none() && cores.borrow(true).is_some());
         drop(loan);
         assert!(cores.borrow(false).is_some());
+        cores.set_needless(true);
+        assert!(cores.borrow(false).is_none() && cores.borrow(true).is_none());
     }
 
     #[test]

@@ -26,13 +26,14 @@ use crate::clock;
 use crate::mailbox::Mailbox;
 use crate::metrics::ClientStats;
 use crate::opened::Opened;
-use crate::polling::{Awaited, Polling, PollingStats, SpareCores};
+use crate::polling::{Awaited, Latency, Polling, PollingStats, SpareCores};
 use crate::wire::Accepted;
 use balance::{Load, Move};
 use blockpool_block::{Attachments, Cell, DiskId, HostId, Incarnation, Map, Time, Token};
 use blockpool_cluster::links::{Dial, Greeted, Lane, LinkStats, Links};
 use blockpool_cluster::socket::{Buffers, Interest, Poller, Readiness};
 use blockpool_disk::{ConnectionId, HangUp, Reply, RequestId};
+use blockpool_figures::Traffic;
 use blockpool_host::{Input, Message};
 use blockpool_nbd::Negotiated;
 use readers::{Change, Readers};
@@ -129,6 +130,7 @@ pub struct Shards {
     /// When the loads were last measured, and the driver's CPU time by then, with what it has polled since.
     balanced: (Time, Duration),
     polling: Polling,
+    latency: Latency,
     untold_hits: UntoldHits,
     readers: Readers,
     readers_reviewed: Time,
@@ -152,6 +154,7 @@ impl Shards {
             layout,
             shards: Vec::new(),
             polling: Polling::for_driver(cores.clone()),
+            latency: Latency::default(),
             untold_hits: UntoldHits::default(),
             desk: Desk { poller, cores, buffers: Buffers::default(), inputs: Default::default() },
             clients_so_far: 0,
@@ -197,6 +200,12 @@ impl Shards {
 
     pub fn bulk_token(&self) -> u64 {
         self.layout.bulk() as u64
+    }
+
+    /// Call it often, with all exports' traffic.
+    pub fn review_polling(&mut self, now: Time, totals: impl FnOnce() -> Traffic) {
+        self.latency.review(now, totals);
+        self.desk.cores.set_needless(self.latency.is_long());
     }
 
     pub fn polling_stats(&self) -> PollingStats {
