@@ -43,6 +43,16 @@ enum Rank {
     Resident,
 }
 
+/// What depends on a resident. The first kind is the first to go.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Residence {
+    /// Another host keeps it for the pool, or nobody boots from it.
+    #[default]
+    Spare,
+    /// Without it, a boot would have to read the array.
+    Essential,
+}
+
 /// What eviction knows of one slot.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Standing {
@@ -52,6 +62,8 @@ pub(crate) struct Standing {
     /// It came before any read had asked for it, and has had no use since.
     is_prefetched: bool,
     rank: Rank,
+    /// Only of a resident.
+    pub residence: Residence,
     /// The minute at which it got its rank. For a resident, the review that last named it.
     since: u16,
 }
@@ -125,7 +137,7 @@ impl Queue {
     }
 }
 
-/// The residents, in the order in which the latest *review* has named them. The last to be named is the first to go.
+/// The residents of one kind, in the order in which the latest *review* has named them. The last to be named is the first to go.
 pub(crate) struct Residents {
     reviewed: Queue,
     /// Those that only earlier reviews have named. They go before the others.
@@ -171,9 +183,9 @@ impl Residents {
         Some(self.former.newest).filter(|slot| *slot != NONE)
     }
 
-    /// The slot to evict, which is still queued. There must be one.
-    pub fn choose(&self) -> Slot {
-        self.last_former().unwrap_or(self.reviewed.newest)
+    /// The slot to evict, which is still queued.
+    pub fn choose(&self) -> Option<Slot> {
+        self.last_former().or(Some(self.reviewed.newest).filter(|slot| *slot != NONE))
     }
 
     fn queue_of(&mut self, standing: Standing) -> &mut Queue {

@@ -1,7 +1,7 @@
 //! The content store: one copy of each block, whether dirty, mirrored or clean.
 
 use crate::table::{Role, STORED_BLOCK_BYTES, Table};
-use crate::{BLOCK_BYTES, Block, Fingerprint, Random, Time};
+use crate::{BLOCK_BYTES, Block, Fingerprint, Random, Residence, Time};
 use std::cell::RefCell;
 use std::ops::Deref;
 use std::rc::Rc;
@@ -83,12 +83,17 @@ impl Store {
     }
 
     /// Makes those of these blocks that are here *residents*, until this review has `limit` of them. Residents outlast
-    /// all other clean blocks. When pins need their room, the last to be named goes first.
-    pub fn make_resident<'a>(&self, fingerprints: impl Iterator<Item = &'a Fingerprint>, limit: usize) {
+    /// all other clean blocks. When pins need their room, the last spare one to be named goes first.
+    pub fn make_resident<'a>(
+        &self,
+        fingerprints: impl Iterator<Item = &'a Fingerprint>,
+        residence: Residence,
+        limit: usize,
+    ) {
         let mut table = self.0.borrow_mut();
         for fingerprint in fingerprints {
             if let Some(slot) = table.find_key(fingerprint.key()).filter(|_| table.reviewed_residents() < limit) {
-                table.make_resident(slot);
+                table.make_resident(slot, residence);
             }
         }
     }
@@ -104,9 +109,20 @@ impl Store {
         (0..most).all(|_| table.retire_resident())
     }
 
+    /// Makes up to `most` of the last spare residents ordinary blocks, while there are more than `limit` residents.
+    pub fn retire_spare_residents(&self, limit: usize, most: usize) {
+        let mut table = self.0.borrow_mut();
+        (0..table.resident_blocks().saturating_sub(limit).min(most)).all(|_| table.retire_spare_resident());
+    }
+
     /// Those that aren't pinned.
     pub fn resident_blocks(&self) -> usize {
         self.0.borrow().resident_blocks()
+    }
+
+    /// How often residents have been used so far, counted as in [`Store::get`].
+    pub fn resident_uses(&self) -> u64 {
+        self.0.borrow().resident_uses
     }
 
     /// The part of those that this review has named.

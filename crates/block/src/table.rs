@@ -1,6 +1,6 @@
 //! Inside the content store: its slots, their index, and the division of memory.
 
-use crate::eviction::{Eviction, Policy, Residents, Slot, Standing};
+use crate::eviction::{Eviction, Policy, Residence, Residents, Slot, Standing};
 use crate::{BLOCK_BYTES, Block, Fingerprint, Random, mix};
 use hashbrown::HashTable;
 
@@ -40,6 +40,7 @@ pub(crate) struct Table {
     pub withheld_bytes: usize,
     pub pinned: usize,
     pub minute: u16,
+    pub resident_uses: u64,
     pub evicted: Vec<Block>,
     /// The keys of primaries that were evicted after they had been given up.
     pub discarded: Vec<u64>,
@@ -52,8 +53,8 @@ pub(crate) struct Table {
     free: Vec<Slot>,
     /// By role. A block is queued while it has a role and no pin.
     queues: [Eviction; 2],
-    /// These are queued here instead. They keep their roles, and are counted by them.
-    residents: Residents,
+    /// These are queued here instead, by their residence. They keep their roles, and are counted by them.
+    residents: [Residents; 2],
     resident_counts: [usize; 2],
 }
 
@@ -71,6 +72,7 @@ impl Table {
             withheld_bytes: 0,
             pinned: 0,
             minute: 0,
+            resident_uses: 0,
             evicted: Vec::new(),
             discarded: Vec::new(),
             recalled: Vec::new(),
@@ -80,7 +82,7 @@ impl Table {
             standings: Vec::with_capacity(slots),
             free: Vec::new(),
             queues: [Eviction::new(slots, Policy::PRIMARY), Eviction::new(slots, Policy::CACHED)],
-            residents: Residents::NONE,
+            residents: [Residents::NONE; 2],
             resident_counts: [0; 2],
         }
     }
@@ -121,6 +123,7 @@ impl Table {
         let user = mix(user) as u16 | 1;
         if std::mem::replace(&mut self.entries[slot as usize].last_user, user) != user {
             self.standings[slot as usize].count_use();
+            self.resident_uses += u64::from(self.standings[slot as usize].is_resident());
         }
     }
 
@@ -178,30 +181,39 @@ impl Table {
         Some(role)
     }
 
-    pub fn make_resident(&mut self, slot: Slot) {
-        let role = self.entries[slot as usize].role;
+    pub fn make_resident(&mut self, slot: Slot, residence: Residence) {
+        let (role, standing) = (self.entries[slot as usize].role, self.standings[slot as usize]);
         if role.is_none() {
             self.standings[slot as usize] = Standing::default();
-        } else if self.residents.is_reviewed(&self.standings[slot as usize]) {
+        } else if self.residents[standing.residence as usize].is_reviewed(&standing) && standing.residence >= residence
+        {
             return;
         }
         self.dequeue(slot);
         self.entries[slot as usize].role = role.or(Some(Role::Cached));
-        self.residents.name(&mut self.standings[slot as usize]);
+        self.standings[slot as usize].residence = residence;
+        self.residents[residence as usize].name(&mut self.standings[slot as usize]);
         self.enqueue(slot);
     }
 
     pub fn review_residents(&mut self) {
-        self.residents.begin_review(&mut self.standings);
+        self.residents.iter_mut().for_each(|residents| residents.begin_review(&mut self.standings));
     }
 
     /// Returns whether there was one.
     pub fn retire_resident(&mut self) -> bool {
-        let Some(slot) = self.residents.last_former() else { return false };
+        self.residents.iter().find_map(Residents::last_former).map(|slot| self.retire(slot)).is_some()
+    }
+
+    /// Returns whether there was one.
+    pub fn retire_spare_resident(&mut self) -> bool {
+        self.residents[Residence::Spare as usize].choose().map(|slot| self.retire(slot)).is_some()
+    }
+
+    fn retire(&mut self, slot: Slot) {
         self.dequeue(slot);
         self.standings[slot as usize].retire();
         self.enqueue(slot);
-        true
     }
 
     pub fn resident_blocks(&self) -> usize {
@@ -209,7 +221,7 @@ impl Table {
     }
 
     pub fn reviewed_residents(&self) -> usize {
-        self.residents.reviewed()
+        self.residents.iter().map(Residents::reviewed).sum()
     }
 
     pub fn resident_limit_blocks(&self) -> usize {
@@ -323,7 +335,7 @@ impl Table {
         while self.all_clean() > limit {
             let role = if self.clean(Role::Cached) > limit / COPY_SHARE { Role::Cached } else { Role::Primary };
             let slot = if role == Role::Primary && self.resident_blocks() > limit * (RESIDENT_SIXTEENTHS + 1) / 16 {
-                self.residents.choose()
+                self.residents.iter().find_map(Residents::choose).expect("there are residents")
             } else {
                 let key_of = |slot| self.entries[slot as usize].key;
                 self.queues[role as usize].choose(&mut self.standings, self.minute, key_of)
@@ -361,7 +373,7 @@ impl Table {
         if let Entry { role: Some(role), pins: 0, .. } = self.entries[slot as usize] {
             if self.standings[slot as usize].is_resident() {
                 self.resident_counts[role as usize] += 1;
-                self.residents.push(&mut self.standings, slot);
+                self.residents[self.standings[slot as usize].residence as usize].push(&mut self.standings, slot);
             } else {
                 self.queues[role as usize].push(&mut self.standings, slot);
             }
@@ -372,7 +384,7 @@ impl Table {
         if let Entry { role: Some(role), pins: 0, .. } = self.entries[slot as usize] {
             if self.standings[slot as usize].is_resident() {
                 self.resident_counts[role as usize] -= 1;
-                self.residents.remove(&mut self.standings, slot);
+                self.residents[self.standings[slot as usize].residence as usize].remove(&mut self.standings, slot);
             } else {
                 self.queues[role as usize].remove(&mut self.standings, slot);
             }

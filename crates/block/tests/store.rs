@@ -1,6 +1,6 @@
 //! The content store keeps its bound, its pins and its popular blocks.
 
-use blockpool_block::{BLOCK_BYTES, Block, Random, Role, STORED_BLOCK_BYTES, Store, Time};
+use blockpool_block::{BLOCK_BYTES, Block, Random, Residence, Role, STORED_BLOCK_BYTES, Store, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -138,8 +138,12 @@ fn residents_keep_the_bound_through_any_mix_of_calls_and_more_reviews_than_their
             1 => _ = store.insert(block, Role::Cached),
             2 => store.demote(block.fingerprint().key()),
             3 => _ = store.give_up(block.fingerprint().key()),
-            4 => store.make_resident([block.fingerprint()].iter(), store.resident_limit_blocks()),
+            4 => {
+                let residence = [Residence::Spare, Residence::Essential][random.below(2) as usize];
+                store.make_resident([block.fingerprint()].iter(), residence, store.resident_limit_blocks());
+            }
             5 => store.review_residents(),
+            6 if random.below(2) == 0 => store.retire_spare_residents(random.below(64) as usize, 1),
             6 => _ = store.retire_residents(usize::from(random.below(20) == 0)),
             _ if pins.len() < random.below(70) as usize % 63 + 1 => pins.push(store.pin(block.clone())),
             _ => drop(pins.swap_remove(random.below(pins.len() as u64) as usize)),

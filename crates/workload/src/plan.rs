@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Activity;
 use crate::content::IMAGES;
-use crate::load::Load;
+use crate::load::{Load, SKEWED_READ_BYTES};
 use crate::persistent::Day;
 use crate::servers::Server;
-use crate::trace::Trace;
+use crate::trace::{OP_BYTES, Trace};
 
 /// For how long the hosts have been up before a storm that starts *overnight*.
 pub const NIGHT: Duration = Duration::from_secs(15 * 60);
@@ -78,6 +78,31 @@ pub fn own_files(hosts: usize, desktops: u32, spread: Duration, seed: u64) -> [V
         (desktop.load, desktop.group) = (work(Activity::Download), Group::Heavy);
     }
     [all(Activity::SaveDocuments), later]
+}
+
+/// Desktops boot, write `bytes` of their own in all, and then read them for `length`, some parts far more than others.
+/// The n-th desktop has 1/n as much as the first, and reads that much less. So some hosts are much busier than others.
+pub fn warm_files(
+    hosts: usize,
+    desktops: u32,
+    length: Duration,
+    sample: u32,
+    bytes: u64,
+    seed: u64,
+) -> [Vec<Assignment>; 3] {
+    /// The reads add up to so many times the data.
+    const PASSES: u64 = 6;
+    let boots = fleet(hosts, desktops, length / 10, Load::VariedBoot { trace: Trace::Windows, sample }, seed);
+    let weights: f64 = (1..=desktops).map(|nth| 1.0 / f64::from(nth)).sum();
+    let all = |load: &dyn Fn(u64) -> Load| {
+        let bytes_of = |desktop| (bytes as f64 / weights / f64::from(desktop + 1)) as u64 / OP_BYTES * OP_BYTES;
+        boots.iter().map(|it| Assignment { load: load(bytes_of(it.desktop)), ..*it }).collect()
+    };
+    let rate = |requests: u64| requests as f64 / length.as_secs_f64();
+    let writes = all(&|bytes| Load::Steady { writes_per_second: rate(bytes / OP_BYTES), length });
+    let reads =
+        all(&|bytes| Load::Skewed { bytes, reads_per_second: rate(PASSES * bytes / SKEWED_READ_BYTES), length });
+    [boots, writes, reads]
 }
 
 /// Servers fill their disks, and work on them after a restart of all hosts. One in fifteen is busy.

@@ -50,6 +50,7 @@ pub fn run(setup: &Setup) -> anyhow::Result<Report> {
         Scenario::StormHead | Scenario::Login | Scenario::Rush | Scenario::Pod | Scenario::PodSmall => storm::storm,
         Scenario::Workday | Scenario::Stream => steady::run,
         Scenario::OwnFiles => work::own_files,
+        Scenario::WarmFiles => own_data::warm_files,
         Scenario::Unaligned => work::unaligned,
         Scenario::Servers | Scenario::ServersPlain => own_data::servers,
         Scenario::Persistent | Scenario::Updated => own_data::persistent,

@@ -30,6 +30,8 @@ pub enum Scenario {
     Stream,
     /// After a restart, desktops read files that only they have, while their neighbours download
     OwnFiles,
+    /// On hosts that keep the images' boots, desktops read files of their own that take half of the pool
+    WarmFiles,
     /// Office work in partitions that start at sector 63, so that hardly a write is aligned to 4 KiB
     Unaligned,
     /// Servers that share nothing trickle small writes, and one in fifteen is busy. Hardly a request is aligned

@@ -42,6 +42,19 @@ pub(super) fn persistent(rig: &Rig) -> Result<Findings> {
     Ok(figures::common(&seen, scale).with("array_read_ops_per_desktop", read_ops.into()))
 }
 
+pub(super) fn warm_files(rig: &Rig) -> Result<Findings> {
+    let (scale, seed) = (rig.scale(), rig.setup.seed);
+    let [boots, writes, reads] =
+        plan::warm_files(scale.hosts, scale.desktops, scale.spread(), scale.sample, scale.pool_bytes() / 2, seed);
+    rig.create_disks(&boots)?;
+    rig.play("booting", boots, Then::Drain)?;
+    let bar = spinner("the hosts are idle");
+    std::thread::sleep(scale.spread() / 2);
+    bar.finish_and_clear();
+    rig.play("writing files", writes, Then::Drain)?;
+    Ok(figures::common(&rig.play("reading them", reads, rig.setup.after_load)?, scale))
+}
+
 fn restart(rig: &Rig) -> Result<()> {
     if rig.setup.against == Rival::Array {
         return Ok(());

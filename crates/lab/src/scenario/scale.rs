@@ -74,6 +74,7 @@ impl Scale {
             Scenario::Workday => Scale { spread_s: 300.0, ..small },
             Scenario::Stream => Scale { desktops: 16, ..small },
             Scenario::OwnFiles => Scale { desktops: 256, array_iops: 20_000, spread_s: 4.0, ..small },
+            Scenario::WarmFiles => Scale { hosts: 6, desktops: 24, spread_s: 40.0, ..small },
             Scenario::Servers | Scenario::ServersPlain => {
                 Scale { hosts: 8, desktops: 120, array_iops: 20_000, spread_s: 30.0, ..small }
             }

@@ -5,6 +5,7 @@
 //!
 //! Entries may be missing, late or wrong. That only costs a read of the array, because a lookup checks what it gets.
 
+mod evictions;
 mod lookup;
 mod publish;
 mod shard;
@@ -20,9 +21,6 @@ use publish::Publisher;
 use shard::Shard;
 use spill::Spill;
 
-/// The shard takes at most one part in this many of the host's memory.
-const SHARD_SHARE: usize = 16;
-
 pub struct Directory {
     store: Store,
     shard: Shard,
@@ -34,7 +32,7 @@ pub struct Directory {
 impl Directory {
     pub fn new(store: Store, sharing: bool) -> Directory {
         Directory {
-            shard: Shard::new(store.capacity_bytes() / SHARD_SHARE),
+            shard: Shard::new(store.capacity_bytes()),
             lookups: Lookups::new(store.clone(), sharing),
             publisher: Publisher::new(store.clone(), sharing),
             spill: Spill::default(),
@@ -139,6 +137,7 @@ impl Directory {
         io.send(from, Message::Fetched { request, blocks });
     }
 
+    /// Returns about how many of the claimed blocks had lately been evicted from the pool.
     pub fn handle_update(
         &mut self,
         io: &mut Io,
@@ -146,8 +145,8 @@ impl Directory {
         from: Incarnation,
         changes: Vec<(u64, Change)>,
         its_room: u32,
-    ) {
-        let notices = self.shard.apply(from, changes, |host| members.is_absent(host));
+    ) -> usize {
+        let notices = self.shard.apply(io.now(), from, changes, |host| members.is_absent(host));
         let room = self.room();
         notices.overwritten.into_iter().for_each(|(holder, keys)| io.send(holder, Message::Overwritten { keys }));
         self.spill.note_room(members, from, its_room);
@@ -159,6 +158,7 @@ impl Directory {
         if !notices.duplicates.is_empty() || (is_filling_up && room > 0) {
             io.send(from, Message::Updated { duplicates: notices.duplicates, room });
         }
+        notices.reread_blocks
     }
 
     pub fn handle_updated(&mut self, members: &Members, from: Incarnation, duplicates: &[u64], room: u32) {

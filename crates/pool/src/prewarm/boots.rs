@@ -2,8 +2,10 @@
 //!
 //! A *round* asks the keepers for the boots, and goes through their pages in the `order` of their worth. It fetches what
 //! this host lacks, and tells the store to keep it. Once residents have all the room that they may have, it gets only
-//! fingerprints. What the round hasn't named stops being resident at its end. journal/resident-boots.md has the measurements.
+//! fingerprints. What the round hasn't named stops being resident at its end. So do the last of the residents when
+//! their room goes out on `loan`. journal/resident-boots.md has the measurements.
 
+use super::loan::Loan;
 use super::order::{Order, Place};
 use super::quiet::Quiet;
 use crate::image::Images;
@@ -78,14 +80,15 @@ pub struct Boots {
     is_outdated: bool,
     pause: Duration,
     next_turn: Option<Time>,
+    loan: Loan,
     pub quiet: Quiet,
 }
 
 impl Boots {
     pub fn new(store: Store) -> Boots {
         let state = State::Resting { until: Time::default(), is_short: false, resident_blocks: 0, limit_blocks: 0 };
-        let (boots, list_bytes, is_outdated, next_turn, quiet) = Default::default();
-        Boots { store, boots, list_bytes, state, is_outdated, pause: LOOK_EVERY, next_turn, quiet }
+        let (boots, list_bytes, is_outdated, next_turn, loan, quiet) = Default::default();
+        Boots { store, boots, list_bytes, state, is_outdated, pause: LOOK_EVERY, next_turn, loan, quiet }
     }
 
     pub fn bytes(&self) -> usize {
@@ -161,6 +164,33 @@ impl Boots {
         }
     }
 
+    pub fn lent_blocks(&self, now: Time) -> usize {
+        self.loan.blocks(now, self.store.resident_limit_blocks())
+    }
+
+    /// The residents whose room is lent become ordinary copies, and stay until it is needed.
+    pub fn note_rereads(&mut self, now: Time, blocks: usize) {
+        self.loan.update(now, self.store.resident_limit_blocks(), blocks, self.store.resident_uses());
+        if blocks == 0 || self.lent_blocks(now) == 0 {
+            return;
+        }
+        let (limit, before) = (self.limit_blocks(now), self.store.resident_blocks());
+        self.store.retire_spare_residents(limit, TURN_BLOCKS);
+        let retired = before - self.store.resident_blocks();
+        match &mut self.state {
+            _ if retired == 0 => {}
+            State::Resting { is_short, resident_blocks, limit_blocks, .. } => {
+                (*is_short, *resident_blocks, *limit_blocks) = (true, resident_blocks.saturating_sub(retired), limit);
+            }
+            State::Pulling(round) => round.is_short = true,
+            State::Asking { .. } => {}
+        }
+    }
+
+    fn limit_blocks(&self, now: Time) -> usize {
+        self.store.resident_limit_blocks() - self.lent_blocks(now)
+    }
+
     fn outdate(&mut self, now: Time) {
         (self.is_outdated, self.next_turn) = (true, Some(now));
     }
@@ -168,8 +198,10 @@ impl Boots {
     /// Call after each input.
     pub fn advance(&mut self, services: &mut Services, images: &mut Images) {
         let now = services.io.now();
-        let has_landed = self.land_flights(services, images);
-        if now < self.quiet.from() || !has_landed && self.next_turn.is_none_or(|turn| now < turn) {
+        if self.land_flights(services, images) {
+            self.next_turn = Some(now);
+        }
+        if self.due().is_none_or(|due| now < due) {
             return;
         }
         self.quiet.note_turn(now);
@@ -178,17 +210,18 @@ impl Boots {
             State::Asking { awaited, .. } => Some(self.begin_round(services, images, !awaited.is_empty())),
             _ if self.is_outdated => Some(self.ask_keepers(services)),
             State::Pulling(_) => self.take_turn(services, images),
-            State::Resting { until, .. } if *until <= now || self.has_room_changed() => {
+            State::Resting { until, .. } if *until <= now || self.has_room_changed(now) => {
                 Some(self.ask_keepers(services))
             }
             State::Resting { until, .. } => Some((*until).min(now + LOOK_EVERY)),
         };
     }
 
-    fn has_room_changed(&self) -> bool {
+    fn has_room_changed(&self, now: Time) -> bool {
         let State::Resting { is_short, resident_blocks, limit_blocks, .. } = self.state else { return false };
         let has_lost = self.store.resident_blocks() + resident_blocks / CHANGE_SHARE < resident_blocks;
-        has_lost || is_short && self.store.resident_limit_blocks() > limit_blocks + limit_blocks / CHANGE_SHARE
+        has_lost
+            || is_short && self.limit_blocks(now) > limit_blocks + self.store.resident_limit_blocks() / CHANGE_SHARE
     }
 
     fn ask_keepers(&mut self, services: &mut Services) -> Time {
@@ -216,12 +249,17 @@ impl Boots {
     /// Returns whether any has ended.
     fn land_flights(&mut self, services: &mut Services, images: &mut Images) -> bool {
         let State::Pulling(round) = &mut self.state else { return false };
-        let now = services.io.now();
+        let (now, room) = (services.io.now(), self.store.resident_limit_blocks());
         let has_ended = |it: &mut Flight| images.on_their_way(it.page) & it.mask == 0 || it.since + PATIENCE <= now;
         let ended = Vec::from_iter(round.flights.extract_if(.., has_ended));
         for Flight { page, mask, place, wants_blocks, .. } in &ended {
             let missing = if *wants_blocks { images.lacking(*page, *mask) } else { mask & !images.maps().known(*page) };
-            images.make_resident(*page, *mask, place.limit_blocks(&self.store));
+            images.make_resident(
+                *page,
+                *mask,
+                place.residence(),
+                place.limit_blocks(room, self.loan.blocks(now, room)),
+            );
             let failures = round.failures.entry(page.image).or_default();
             *failures = if missing == *mask { *failures + 1 } else { 0 };
             round.has_failed |= missing != 0 && *wants_blocks;
@@ -236,6 +274,7 @@ impl Boots {
     /// Returns when the next turn is due, if no flight ends before.
     fn take_turn(&mut self, services: &mut Services, images: &mut Images) -> Option<Time> {
         let (now, State::Pulling(round)) = (services.io.now(), &mut self.state) else { return None };
+        let room = self.store.resident_limit_blocks();
         for _ in 0..TURN_PAGES {
             let place = round.order.peek().filter(|_| images.maps().has_room_for_residents());
             if let Some(oldest) =
@@ -250,12 +289,12 @@ impl Boots {
             // A host that is passed by for a while keeps its pages.
             let is_own = services.members.directory().owner(page.key()) == services.io.me();
             if is_own == place.is_own && mask != 0 {
-                let limit = place.limit_blocks(&self.store);
+                let limit = place.limit_blocks(room, self.loan.blocks(now, room));
                 let (wants_blocks, is_whole) =
                     (self.store.reviewed_residents() < limit, images.lacking(page, mask) == 0);
                 round.is_short |= !wants_blocks;
                 if is_whole {
-                    images.make_resident(page, mask, limit);
+                    images.make_resident(page, mask, place.residence(), limit);
                 } else if wants_blocks {
                     let reads = images.array_reads();
                     if is_own && !reads.has_room() && reads.oldest_wait(now) < PATIENCE {
@@ -280,7 +319,7 @@ impl Boots {
         }
         let until = now + if has_failed { self.pause } else { BETWEEN_ROUNDS };
         self.pause = if has_failed { BETWEEN_ROUNDS.min(2 * self.pause) } else { LOOK_EVERY };
-        let (resident_blocks, limit_blocks) = (self.store.resident_blocks(), self.store.resident_limit_blocks());
+        let (resident_blocks, limit_blocks) = (self.store.resident_blocks(), self.limit_blocks(now));
         self.state = State::Resting { until, is_short, resident_blocks, limit_blocks };
         (!self.boots.is_empty()).then_some(now + LOOK_EVERY)
     }

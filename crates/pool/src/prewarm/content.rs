@@ -125,8 +125,8 @@ impl Content {
         }
     }
 
-    /// Call after each input.
-    pub fn advance(&mut self, services: &mut Services, images: &mut Images) {
+    /// Call after each input. The room that the boots have lent is for what guests read, and not for this.
+    pub fn advance(&mut self, services: &mut Services, images: &mut Images, lent_blocks: usize) {
         let now = services.io.now();
         let own_page = match self.state {
             State::Idle => return,
@@ -151,7 +151,7 @@ impl Content {
             if matches!(self.state, State::BetweenRounds { .. }) {
                 self.begin_round(now, self.images.clone());
             }
-            self.state = self.take_turn(services, images);
+            self.state = self.take_turn(services, images, lent_blocks);
         }
     }
 
@@ -186,11 +186,12 @@ impl Content {
     }
 
     /// Goes through tasks until one has to be waited for.
-    fn take_turn(&mut self, services: &mut Services, images: &mut Images) -> State {
+    fn take_turn(&mut self, services: &mut Services, images: &mut Images, lent_blocks: usize) -> State {
         let (now, mut own_pages) = (services.io.now(), 0);
         for _ in 0..TURN_PAGES {
             let next = self.round.next();
-            let Some((image, task)) = next.filter(|(_, task)| matches!(task, Task::Release { .. }) || self.has_room())
+            let Some((image, task)) =
+                next.filter(|(_, task)| matches!(task, Task::Release { .. }) || self.has_room(lent_blocks))
             else {
                 self.round = Round::new(&[], &[]);
                 return if self.images.is_empty() {
@@ -244,7 +245,8 @@ impl Content {
         None
     }
 
-    fn has_room(&self) -> bool {
-        (self.store.room_blocks() * BLOCK_BYTES) as f64 > self.store.capacity_bytes() as f64 * LEAST_ROOM
+    fn has_room(&self, lent_blocks: usize) -> bool {
+        let room_bytes = self.store.room_blocks().saturating_sub(lent_blocks) * BLOCK_BYTES;
+        room_bytes as f64 > self.store.capacity_bytes() as f64 * LEAST_ROOM
     }
 }

@@ -5,6 +5,7 @@
 
 mod boots;
 mod content;
+mod loan;
 mod order;
 mod pace;
 mod quiet;
@@ -86,6 +87,11 @@ impl Prewarmer {
         }
     }
 
+    /// The pool has had to get about so many blocks again that it had evicted.
+    pub fn note_rereads(&mut self, now: Time, blocks: usize) {
+        self.boots.note_rereads(now, blocks);
+    }
+
     /// This host is loading its part of a boot for the operator, and that goes first.
     pub fn note_preloading(&mut self, now: Time) {
         self.boots.quiet.hold(now + AFTER_MISS);
@@ -107,7 +113,7 @@ impl Prewarmer {
     pub fn advance(&mut self, services: &mut Services, images: &mut Images) {
         self.boots.advance(services, images);
         if self.boots.is_done() {
-            self.content.advance(services, images);
+            self.content.advance(services, images, self.boots.lent_blocks(services.io.now()));
         }
     }
 }

@@ -6,7 +6,7 @@
 //!    is the same part from round to round, an equal share of each boot, and spread evenly over it.
 //! 4. Each host begins a slice at a page of its own, so that hosts which start together don't all ask the same home.
 
-use blockpool_block::{ImageId, Store};
+use blockpool_block::{ImageId, Residence};
 use std::collections::VecDeque;
 
 /// The shares of two boots differ by no more than one of these.
@@ -23,9 +23,14 @@ pub struct Place {
 }
 
 impl Place {
+    pub fn residence(&self) -> Residence {
+        if self.is_own && self.is_in_use { Residence::Essential } else { Residence::Spare }
+    }
+
     /// How many blocks may be resident, with this page's. Images that nobody uses leave more to the rest of the cache.
-    pub fn limit_blocks(&self, store: &Store) -> usize {
-        store.resident_limit_blocks() / 3 * if self.is_in_use { 3 } else { 2 }
+    pub fn limit_blocks(&self, room: usize, lent: usize) -> usize {
+        let share = room / 3 * if self.is_in_use { 3 } else { 2 };
+        if self.residence() == Residence::Essential { share } else { share.saturating_sub(lent) }
     }
 }
 

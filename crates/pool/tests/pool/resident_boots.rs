@@ -132,6 +132,46 @@ fn boots_outlast_scans_and_desktops_own_blocks() {
     assert!(cluster.bed.hosts.iter().all(|host| host.store.used_bytes() <= host.store.capacity_bytes()));
 }
 
+/// As a disk does, which gets from the array what the pool lacks. Returns how many blocks that was.
+fn read_own_blocks(cluster: &mut Cluster, host: usize, range: BlockRange) -> usize {
+    let mut from_array = 0;
+    for blocks in own_blocks(range).chunks(32) {
+        cluster.bed.call(host, |pool, now| pool.fetch(now, 0, blocks.iter().map(Block::fingerprint).collect()));
+        let found = cluster.next_found().1;
+        let lacking = Vec::from_iter(blocks.iter().zip(found).filter(|it| it.1.is_none()).map(|it| it.0.clone()));
+        from_array += lacking.len();
+        cluster.bed.call(host, |pool, now| pool.keep(now, lacking));
+        cluster.bed.run_for(Duration::from_millis(10));
+    }
+    from_array
+}
+
+#[test]
+fn copies_of_boots_make_room_on_all_hosts_for_what_one_keeps_reading_and_are_back_by_the_morning() {
+    let (mut cluster, boot) = with_two_boots(6000);
+    cluster.list(&[0, 2], &[], 5 * SECOND);
+    let from_array = [(); 5].map(|()| read_own_blocks(&mut cluster, 1, 0..10_000));
+    assert!(from_array[4] < 100, "{from_array:?}");
+    assert!(cluster.percent_on(2, 0, &boot) < 100);
+
+    let ops = cluster.bed.array.ops;
+    cluster.bed.run_for(3 * 3600 * SECOND);
+    [0, 2].into_iter().for_each(|id| cluster.assert_on_all_hosts(id, &boot));
+    assert_eq!(cluster.bed.array.ops, ops, "the pool has kept one copy of each boot");
+}
+
+#[test]
+fn a_host_whose_guests_keep_booting_lends_no_room() {
+    let (mut cluster, boot) = with_two_boots(6000);
+    cluster.list(&[0, 2], &[], 5 * SECOND);
+    for part in 0..100 {
+        cluster.boot(2, part, &boot);
+        read_own_blocks(&mut cluster, 1, part % 50 * 200..(part % 50 + 1) * 200);
+    }
+    assert_eq!(cluster.percent_on(2, 2, &boot), 100);
+    assert!(cluster.percent_on(3, 2, &boot) < 100);
+}
+
 #[test]
 fn boots_give_way_to_dirty_data_evenly_and_come_back_when_it_has_gone() {
     let (mut cluster, boot) = with_two_boots(6000);
@@ -244,6 +284,19 @@ fn thousands_of_cached_reads_a_second_only_slow_a_pull() {
     cluster.list(&[2], &[], Duration::ZERO);
     cluster.boot(0, 1, &[0; 10_000]);
     cluster.assert_on_all_hosts(2, &boot);
+}
+
+#[test]
+fn a_pull_goes_on_as_soon_as_the_host_is_quiet_again() {
+    let (mut cluster, boot) = with_two_boots(1 << 15);
+    cluster.list(&[0, 2], &[], Duration::ZERO);
+    while cluster.bed.hosts[0].pool.stats().resident_bytes == 0 {
+        cluster.bed.run_for(Duration::from_millis(1));
+    }
+    // All that it has asked for arrives while it stands aside.
+    (0..500).for_each(|_| cluster.bed.call(0, |pool, now| pool.note_disks_request(now)));
+    cluster.bed.run_for(5 * SECOND);
+    [0, 2].into_iter().for_each(|id| cluster.assert_on_all_hosts(id, &boot));
 }
 
 #[test]
