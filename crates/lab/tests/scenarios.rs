@@ -82,9 +82,20 @@ fn no_write_is_quicker_than_a_delayed_link_and_the_parts_of_the_wait_add_up() {
     assert!(report.figure("write_us/p50") > Some(10_000.0));
     // Six alike boots have a quarter of the content of six that share nothing.
     assert!(report.figure("boot_set/image_bytes_per_byte").unwrap() < 0.6);
-    let part = |name| report.figure(&format!("wait_split_s/p99/{name}")).unwrap();
-    let sum: f64 = ["opening", "hits", "other_hosts", "array", "writes"].map(part).iter().sum();
+    let part = |name: &str| report.figure(&format!("wait_split_s/p99/{name}")).unwrap();
+    let sum: f64 = report.findings.figures["wait_split_s"]["p99"].as_object().unwrap().keys().map(|it| part(it)).sum();
     assert!((sum / report.figure("wait_s/p99").unwrap() - 1.0).abs() < 0.01, "{sum}");
+    assert!(part("peers") > 0.01);
+}
+
+#[test]
+fn a_wait_for_a_home_that_waits_for_the_array_is_put_down_to_the_array() {
+    let programs = Path::new(LAB).parent().unwrap().display();
+    let report = run(&format!("storm-head --desktops 6 --array-latency 30ms --programs {programs}"));
+    for desktop in ["p99", "mean"] {
+        let part = |name| report.figure(&format!("wait_split_s/{desktop}/{name}")).unwrap();
+        assert!(part("array") > 1.0 && part("other_hosts") < part("array") / 2.0, "{:?}", report.findings);
+    }
 }
 
 #[test]

@@ -200,7 +200,7 @@ impl Desktop {
         }
         let stretch = now.saturating_sub(self.last_answer.max(self.waiting_since.unwrap_or(now)));
         if flight.is_read() {
-            self.outcome.split.add_read(latency, flight.step.length.into(), stretch);
+            self.outcome.split.add_read(latency, stretch);
         } else {
             self.outcome.split.writes += stretch;
         }

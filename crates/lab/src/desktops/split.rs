@@ -15,15 +15,8 @@ pub struct Split {
     pub opening: Duration,
     /// With flushes.
     pub writes: Duration,
-    /// The quickest first.
-    pub reads: Vec<ReadClass>,
-}
-
-/// Reads that took about equally long.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct ReadClass {
-    pub bytes: u64,
-    pub wait: Duration,
+    /// For each class of reads that took about equally long, the quickest first.
+    pub reads: Vec<Duration>,
 }
 
 impl Split {
@@ -32,10 +25,9 @@ impl Split {
         ((latency.as_secs_f64() * 1e6).max(1.0).log2() * CLASSES_PER_DOUBLING) as usize
     }
 
-    pub fn add_read(&mut self, latency: Duration, bytes: u64, wait: Duration) {
+    pub fn add_read(&mut self, latency: Duration, wait: Duration) {
         let class = Split::class_of(latency);
-        self.reads.resize(self.reads.len().max(class + 1), ReadClass::default());
-        self.reads[class].bytes += bytes;
-        self.reads[class].wait += wait;
+        self.reads.resize(self.reads.len().max(class + 1), Duration::ZERO);
+        self.reads[class] += wait;
     }
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::Node;
 use crate::desktops::SoFar;
+use crate::scenario::causes::Reported;
 
 const LOG: &str = "log.jsonl";
 
@@ -85,6 +86,8 @@ impl Log {
 pub struct Record {
     pub entries: Vec<(f64, Entry)>,
     pub desktops: SoFar,
+    /// What all hosts have measured of the run. Only the array's machine asks them.
+    pub reported: Option<Reported>,
 }
 
 impl Record {
@@ -93,7 +96,12 @@ impl Record {
         let log = fs::read_to_string(work.join(LOG)).context("nothing has been recorded here")?;
         let whole_lines = log.split_inclusive('\n').filter(|line| line.ends_with('\n'));
         let entries = whole_lines.map(serde_json::from_str).collect::<Result<_, _>>()?;
-        Ok(Record { entries, desktops: SoFar::load_all(work)? })
+        Ok(Record { entries, desktops: SoFar::load_all(work)?, reported: None })
+    }
+
+    /// The agreed start, in seconds since 1970. None before `play`.
+    pub fn start(entries: &[(f64, Entry)]) -> Option<f64> {
+        entries.iter().find(|(_, entry)| matches!(entry, Entry::Reached(Step::AgreedStart))).map(|(time, _)| *time)
     }
 }
 

@@ -15,6 +15,7 @@ use crate::cluster::{Lab, Node};
 use crate::desktops::{Assignment, Outcome, Plan, SoFar};
 use crate::json_file;
 use crate::scenario::ArrayReads;
+use crate::scenario::causes::Reported;
 use crate::scenario::generators::{Generators, ledgers};
 use crate::scenario::progress::progress_bar;
 use crate::scenario::start::{give_notice, pass_night};
@@ -168,7 +169,13 @@ pub fn record(dir: &Path) -> Result<()> {
 }
 
 pub fn save(dir: &Path, out: &Path) -> Result<()> {
-    json_file::write(out, &Record::gather(&work_folder(dir))?)
+    let mut record = Record::gather(&work_folder(dir))?;
+    let ask_hosts = |start: f64| {
+        let lab = Lab::open(dir).ok().filter(|lab| lab.is_here(Node::Array))?;
+        Reported::of_last(&lab, (SystemTime::UNIX_EPOCH + Duration::from_secs_f64(start)).elapsed().ok()?)
+    };
+    record.reported = Record::start(&record.entries).and_then(ask_hosts);
+    json_file::write(out, &record)
 }
 
 pub fn prepare(dir: &Path, earlier: bool) -> Result<()> {

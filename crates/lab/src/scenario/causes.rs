@@ -1,90 +1,104 @@
-//! Splits desktops' waits into opening, hits, other hosts, the array and writes.
-//!
-//! A guest can't see where a read was answered from, and a host counts only bytes by their source. So the reads' parts
-//! are an estimate: a host's slowest reads are put down to the array until they have as many bytes as it counted for the
-//! array, and the next slowest to other hosts.
+//! What desktops waited for, as their hosts have measured it. A guest can't see where a read was answered from.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
+use blockpool_disk::Cause;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::watch::{Measure, Readings};
-use crate::desktops::{DesktopOutcome, Split};
+use super::report::Findings;
+use crate::cluster::Lab;
+use crate::desktops::{DesktopOutcome, Group, Outcome, disk_name};
 
-/// The bounds of `reads_by_latency`, which is measured and not estimated. They are edges of classes.
-const QUICK: Duration = Duration::from_micros(256);
-const SLOW: Duration = Duration::from_micros(4096);
+/// Seconds by their cause's name. Causes that took no time are left out.
+pub type Parts = BTreeMap<String, f64>;
 
-const NAMES: [&str; 5] = ["opening", "hits", "other_hosts", "array", "writes"];
+/// A part of `blockpool report --json`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Reported {
+    pub boots: usize,
+    /// Of all boots together.
+    waited_for_s: Parts,
+    slowest: Vec<Boot>,
+    wait_s: Value,
+}
 
-/// For each class of one host's reads, the shares of hits, other hosts and the array.
-type Shares = Vec<[f64; 3]>;
+#[derive(Clone, Serialize, Deserialize)]
+struct Boot {
+    waited_for_s: Parts,
+}
 
-/// In seconds, for the desktop that has the p99 and for the mean of the `measured`.
-pub fn figures(measured: &[&DesktopOutcome], all: &[DesktopOutcome], hosts: &[Readings]) -> Value {
-    let shares_of_host = |(host, readings): (usize, &Readings)| {
-        let splits = all.iter().filter(|desktop| desktop.host == host).map(|desktop| &desktop.split);
-        shares(splits, readings.last(Measure::ReadRemote), readings.last(Measure::ReadArray))
+/// A part of `blockpool disk show --json`.
+#[derive(Deserialize)]
+struct ShownDisk {
+    last_boot: Option<Boot>,
+}
+
+impl Reported {
+    /// Of the boots that have begun within that time. None if there were none, or if no host gives a report.
+    pub fn of_last(lab: &Lab, time: Duration) -> Option<Reported> {
+        // The command takes a moment to start.
+        let since = format!("{}ms", time.as_millis() + 500);
+        ask::<Reported>(lab, &["report", "--json", "--since", &since]).filter(|report| report.boots > 0)
+    }
+
+    pub fn mean(&self) -> Parts {
+        mean([&self.waited_for_s], self.boots)
+    }
+
+    /// How many boots the report names as the slowest, and their mean.
+    pub fn slowest(&self) -> (usize, Parts) {
+        (self.slowest.len(), mean(self.slowest.iter().map(|boot| &boot.waited_for_s), self.slowest.len()))
+    }
+}
+
+/// Adds `reported` and `wait_split_s` for desktops that have powered on since `began`, if the hosts have figures.
+pub fn add(findings: Findings, lab: &Lab, outcome: &Outcome, began: Instant) -> Findings {
+    let mut desktops = Vec::from_iter(outcome.desktops.iter().filter(|desktop| desktop.group == Group::Ordinary));
+    desktops.sort_by_key(|desktop| desktop.wait);
+    let p99 = (desktops.len() * 99).div_ceil(100).checked_sub(1).map(|rank| desktops[rank]);
+    let (Some(p99), Some(report)) = (p99, Reported::of_last(lab, began.elapsed())) else { return findings };
+    let shown = ask::<ShownDisk>(lab, &["disk", "show", "--json", &disk_name(p99.desktop)]);
+    let split = json!({
+        "p99": shown.and_then(|disk| disk.last_boot).map(|boot| split(&[p99], &boot.waited_for_s)),
+        "mean": split(&Vec::from_iter(&outcome.desktops), &report.mean()),
+    });
+    let reported =
+        json!({ "boots": report.boots, "p99_wait_s": report.wait_s["p99"], "median_wait_s": report.wait_s["median"] });
+    findings.with("reported", reported).with("wait_split_s", split)
+}
+
+pub fn seconds_of(cause: Cause, parts: &Parts) -> f64 {
+    parts.get(&name(cause)).copied().unwrap_or(0.0)
+}
+
+fn name(cause: Cause) -> String {
+    json!(cause).as_str().expect("a cause is written as its name").to_owned()
+}
+
+/// Every cause, and as `unseen` the rest of these desktops' mean wait. They time the opening themselves, since some loads
+/// open their disks before the start.
+fn split(desktops: &[&DesktopOutcome], parts: &Parts) -> Value {
+    let mean = |time: fn(&DesktopOutcome) -> Duration| {
+        desktops.iter().map(|desktop| time(desktop).as_secs_f64()).sum::<f64>() / desktops.len() as f64
     };
-    let shares: Vec<Shares> = hosts.iter().enumerate().map(shares_of_host).collect();
-    let mean_of = |desktops: &[&DesktopOutcome]| {
-        let mean = |part: &dyn Fn(&DesktopOutcome) -> f64| {
-            desktops.iter().map(|desktop| part(desktop)).sum::<f64>() / desktops.len() as f64
-        };
-        let part = |(i, name)| (name, mean(&|desktop| parts(&desktop.split, &shares[desktop.host])[i]));
-        let mut figures: Value = NAMES.into_iter().enumerate().map(part).collect();
-        let reads = |classes: std::ops::Range<usize>| {
-            mean(&|it| {
-                it.split.reads.iter().take(classes.end).skip(classes.start).map(|it| it.wait.as_secs_f64()).sum()
-            })
-        };
-        let [quick, slow] = [QUICK, SLOW].map(Split::class_of);
-        figures["reads_by_latency"] = json!({
-            "under_256_us": reads(0..quick), "to_4_ms": reads(quick..slow), "slower": reads(slow..usize::MAX),
-        });
-        figures
-    };
-    let mut sorted = measured.to_vec();
-    sorted.sort_by_key(|desktop| desktop.wait);
-    let Some(p99) = (sorted.len() * 99).div_ceil(100).checked_sub(1) else { return Value::Null };
-    json!({ "p99": mean_of(&sorted[p99..=p99]), "mean": mean_of(&sorted) })
+    let mut split = Parts::from(Cause::ALL.map(|cause| (name(cause), seconds_of(cause, parts))));
+    split.insert(name(Cause::Opening), mean(|desktop| desktop.split.opening));
+    split.insert("unseen".to_owned(), mean(|desktop| desktop.wait) - split.values().sum::<f64>());
+    json!(split)
 }
 
-fn shares<'a>(splits: impl Iterator<Item = &'a Split>, mut remote_bytes: f64, mut array_bytes: f64) -> Shares {
-    let mut bytes: Vec<f64> = Vec::new();
-    for split in splits {
-        bytes.resize(bytes.len().max(split.reads.len()), 0.0);
-        bytes.iter_mut().zip(&split.reads).for_each(|(sum, class)| *sum += class.bytes as f64);
+fn mean<'a>(sums: impl IntoIterator<Item = &'a Parts>, boots: usize) -> Parts {
+    let mut mean = Parts::new();
+    for (cause, seconds) in sums.into_iter().flatten() {
+        *mean.entry(cause.clone()).or_default() += seconds / boots as f64;
     }
-    let mut shares = vec![[0.0; 3]; bytes.len()];
-    for (shares, bytes) in shares.iter_mut().zip(bytes).rev().filter(|(_, bytes)| *bytes > 0.0) {
-        let array = array_bytes.min(bytes);
-        let remote = remote_bytes.min(bytes - array);
-        (array_bytes, remote_bytes) = (array_bytes - array, remote_bytes - remote);
-        *shares = [bytes - array - remote, remote, array].map(|part| part / bytes);
-    }
-    shares
+    mean
 }
 
-/// In the order of [`NAMES`].
-fn parts(split: &Split, shares: &Shares) -> [f64; 5] {
-    let reads = |source: usize| split.reads.iter().zip(shares).map(|(it, of)| it.wait.as_secs_f64() * of[source]).sum();
-    [split.opening.as_secs_f64(), reads(0), reads(1), reads(2), split.writes.as_secs_f64()]
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_slowest_bytes_are_the_arrays_and_the_next_are_other_hosts() {
-        let (seconds, us) = (Duration::from_secs, Duration::from_micros);
-        let mut split = Split { opening: seconds(1), writes: seconds(2), reads: Vec::new() };
-        split.add_read(us(50), 800, seconds(3));
-        split.add_read(us(900), 100, seconds(4));
-        split.add_read(us(9_000), 100, seconds(10));
-        let with = |remote, array| parts(&split, &shares([&split].into_iter(), remote, array));
-        assert_eq!(with(0.0, 0.0), [1.0, 17.0, 0.0, 0.0, 2.0]);
-        assert_eq!(with(100.0, 50.0), [1.0, 5.0, 7.0, 5.0, 2.0]);
-    }
+/// By a command, since the hosts may be another build's.
+fn ask<T: DeserializeOwned>(lab: &Lab, command: &[&str]) -> Option<T> {
+    serde_json::from_str(&lab.run(command).ok()?).ok()
 }

@@ -12,7 +12,7 @@ use super::rig::Rig;
 use super::setup::Then;
 use super::storm::{self, Drained};
 use super::watch::Measure;
-use super::{Rival, Scale, start};
+use super::{Rival, Scale, causes, start};
 use crate::cluster::{Lab, Node};
 use crate::content::BLOCK_BYTES;
 use crate::desktops::{Assignment, Group, Load, Outage};
@@ -77,14 +77,16 @@ fn outages(scale: &Scale, seed: u64) -> Vec<Vec<Outage>> {
 pub(super) fn storm(rig: &Rig, fault: Fault) -> Result<Findings> {
     ensure!(rig.setup.against != Rival::Array, "the bare array has no hosts to fail");
     let outages = outages(rig.scale(), rig.setup.seed);
-    let (seen, repairs) = start::play_storm(rig, outages.concat(), |start| {
-        outages.iter().map(|outage| inflict(rig, fault, outage, start)).collect::<Result<Vec<Duration>>>()
+    let (seen, (began, repairs)) = start::play_storm(rig, outages.concat(), |start| {
+        let repairs = outages.iter().map(|outage| inflict(rig, fault, outage, start));
+        Ok((start, repairs.collect::<Result<Vec<Duration>>>()?))
     })?;
 
     let mut figures = figures::restarts(&seen.outcome);
     figures["copies_restored_s"] = repairs.iter().max().map(Duration::as_secs_f64).into();
     figures["count"] = outages.len().into();
-    Ok(storm::findings(&seen, rig.setup, Drained::Fully).with("faults", figures))
+    let findings = storm::findings(&seen, rig.setup, Drained::Fully).with("faults", figures);
+    Ok(causes::add(findings, rig.lab, &seen.outcome, began))
 }
 
 /// Returns how long it took until no disk depended on those hosts. A slow one may keep its part.

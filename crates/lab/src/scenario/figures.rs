@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::report::{Findings, four_digits};
 use super::watch::{Measure, Readings};
-use super::{Observation, Scale, causes};
+use super::{Observation, Scale};
 use crate::cluster::{Lab, Node};
 use crate::desktops::trace::OP_BYTES;
 use crate::desktops::{DesktopOutcome, Group, Kind, Latencies, Outcome};
@@ -36,7 +36,6 @@ pub fn common(seen: &Observation, scale: &Scale) -> Findings {
     findings
         .with("dirty", dirty)
         .with("attach_us", if outcome.attaches.count() > 0 { latency_us(&outcome.attaches) } else { Value::Null })
-        .with("wait_split_s", causes::figures(&Vec::from_iter(ordinary()), &outcome.desktops, &seen.hosts))
         .with("moved", moved(seen, &all))
         .with("served_mib", served(&all))
         .with("read_ahead", read_ahead(&all))
@@ -67,18 +66,6 @@ pub fn changes(lab: &Lab) -> Result<Value> {
     let hosts = (0..lab.spec().hosts).map(|host| lab.metrics(Node::Host(host))).collect::<Result<Vec<_>>>()?;
     let sum = |name| hosts.iter().map(|host| host.sum(name)).sum::<f64>();
     Ok(json!({ "peers": sum("blockpool_peers_replaced_total"), "homes": sum("blockpool_homes_passed_by_total") }))
-}
-
-/// What `blockpool report` says of the time since then. None if the lab has no hosts, or their build has no report.
-pub fn reported(lab: &Lab, since: std::time::Instant) -> Option<Value> {
-    // The command takes a moment to start.
-    let since = format!("{}ms", since.elapsed().as_millis() + 500);
-    let report: Value = serde_json::from_str(&lab.run(&["report", "--json", "--since", &since]).ok()?).ok()?;
-    Some(json!({
-        "boots": report["boots"],
-        "p99_wait_s": report["wait_s"]["p99"],
-        "median_wait_s": report["wait_s"]["median"],
-    }))
 }
 
 pub fn nearest_rank(values: &[f64], percent: usize) -> Option<f64> {

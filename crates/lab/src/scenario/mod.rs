@@ -3,7 +3,7 @@
 pub mod adopt;
 pub mod boots;
 pub mod burst;
-mod causes;
+pub mod causes;
 pub mod cli;
 mod conditions;
 pub mod demo;

@@ -1,6 +1,6 @@
 //! Loads that go on for long enough to show what writes cost in all: a working day, and a stream of large writes.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -8,7 +8,7 @@ use serde_json::json;
 use super::figures::{self, MIB};
 use super::rig::Rig;
 use super::watch::Measure;
-use super::{Findings, Observation, Scale, Scenario, Setup, boots};
+use super::{Findings, Observation, Scale, Scenario, Setup, boots, causes};
 use crate::content::IMAGE_BYTES;
 use crate::desktops::{Assignment, Load};
 
@@ -28,7 +28,9 @@ pub fn desktops(Setup { scenario, scale, seed, .. }: &Setup) -> Result<Vec<Assig
 pub(super) fn run(rig: &Rig) -> Result<Findings> {
     let desktops = desktops(rig.setup)?;
     rig.create_disks(&desktops)?;
-    Ok(findings(&rig.play("working", desktops, rig.setup.after_load)?, rig.scale()))
+    let began = Instant::now();
+    let seen = rig.play("working", desktops, rig.setup.after_load)?;
+    Ok(causes::add(findings(&seen, rig.scale()), rig.lab, &seen.outcome, began))
 }
 
 pub fn findings(seen: &Observation, scale: &Scale) -> Findings {

@@ -1,6 +1,6 @@
 //! The boot storm, the morning after it, and the lone desktop that both are compared with.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use blockpool_block::{Random, mix};
@@ -12,7 +12,7 @@ use super::report::Findings;
 use super::rig::Rig;
 use super::setup::Then;
 use super::watch::Measure;
-use super::{Observation, Scale, Scenario, Setup, Start, qemu, start};
+use super::{Observation, Scale, Scenario, Setup, Start, causes, qemu, start};
 use crate::content::{BLOCK_BYTES, IMAGES};
 use crate::desktops::trace::{OP_BYTES, touched};
 use crate::desktops::{Assignment, Group, Kind, Load};
@@ -20,7 +20,7 @@ use crate::desktops::{Assignment, Group, Kind, Load};
 pub(super) fn storm(rig: &Rig) -> Result<Findings> {
     let (seen, began) = start::play_storm(rig, Vec::new(), Ok)?;
     let findings = findings(&seen, rig.setup, Drained::Fully).with("changes", figures::changes(rig.lab)?);
-    Ok(findings.with("reported", figures::reported(rig.lab, began).unwrap_or_default()))
+    Ok(causes::add(findings, rig.lab, &seen.outcome, began))
 }
 
 /// What must have happened to all writes within a storm's limit.
@@ -83,7 +83,9 @@ pub(super) fn warm_boots(rig: &Rig) -> Result<Findings> {
     if let Some(through) = rig.setup.conditions.through {
         return qemu::many_boots::run(rig, &measured, through);
     }
-    Ok(figures::common(&rig.play("all at once", measured, rig.setup.after_load)?, rig.scale()))
+    let began = Instant::now();
+    let seen = rig.play("all at once", measured, rig.setup.after_load)?;
+    Ok(causes::add(figures::common(&seen, rig.scale()), rig.lab, &seen.outcome, began))
 }
 
 /// Boots new clones of one image on one host, one after another. The first ones warm the cache.

@@ -145,6 +145,9 @@ fn a_storm_on_three_machines_is_checked_by_each_and_reported_as_one() {
         assert!(cell(&table, row) > Some(0.0), "{row}: {table}");
     }
 
+    assert!(table.contains("| A boot's mean | All 9 | The slowest 9 |"), "{table}");
+    assert!(cell(&table, "Reads from the array") > Some(0.0), "{table}");
+
     fleet.lose_writes(2);
     assert!(fleet.check(2).fails().contains("desktop-2"));
 }

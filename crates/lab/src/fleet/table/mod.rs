@@ -29,6 +29,7 @@ pub fn table(folder: &Path, records: &[PathBuf]) -> Result<String> {
     times::phases(&mut page, &run, plan.len());
     times::requests(&mut page, &run);
     waits::split(&mut page, &run);
+    waits::causes(&mut page, &run);
     machines::time_spent(&mut page, &run);
     cluster::totals(&mut page, &run);
     cluster::timeline(&mut page, &run);

@@ -11,6 +11,7 @@ use crate::cluster::Node;
 use crate::desktops::{Assignment, DesktopOutcome, Outcome};
 use crate::fleet::record::{Echo, Entry, Hardware, Record, Step};
 use crate::json_file;
+use crate::scenario::causes::Reported;
 use crate::scenario::figures::nearest_rank;
 
 pub type Span = Range<f64>;
@@ -51,13 +52,13 @@ pub struct Machine {
     pub booting: Vec<DesktopOutcome>,
     pub planned: usize,
     pub errors: u64,
+    pub reported: Option<Reported>,
 }
 
 impl Machine {
     fn load(path: &Path, plan: &[Assignment], all: &mut Outcome) -> Result<Machine> {
-        let Record { entries, desktops } = json_file::read(path)?;
-        let start = entries.iter().find(|(_, entry)| matches!(entry, Entry::Reached(Step::AgreedStart)));
-        let start = start.with_context(|| format!("{} was saved before `play`", path.display()))?.0;
+        let Record { entries, desktops, reported } = json_file::read(path)?;
+        let start = Record::start(&entries).with_context(|| format!("{} was saved before `play`", path.display()))?;
         let (mut hardware, mut series) = (None, BTreeMap::<String, Series>::new());
         let (mut echoes, mut steps, mut scrapes, mut end) = (Vec::new(), Vec::new(), Vec::new(), 0.0);
         for (time, entry) in entries.into_iter().map(|(time, entry)| (time - start, entry)) {
@@ -87,6 +88,7 @@ impl Machine {
             ready: desktops.outcome.desktops.clone(),
             booting: desktops.booting,
             errors: desktops.outcome.errors,
+            reported,
         };
         all.merge(desktops.outcome);
         Ok(machine)

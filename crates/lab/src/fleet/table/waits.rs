@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use blockpool_disk::Cause;
+
 use super::page::Page;
 use super::run::{Machine, Run, Span, rank};
 use crate::desktops::{DesktopOutcome, Split};
+use crate::scenario::causes::seconds_of;
 
 pub fn split(page: &mut Page, run: &Run) {
     let hosts = run.hosts();
@@ -36,7 +39,7 @@ pub fn split(page: &mut Page, run: &Run) {
         ("Longer", 32_768, u64::MAX),
     ] {
         let [from, until] = [from, until].map(|micros| Split::class_of(Duration::from_micros(micros)));
-        page.row(name, seconds(&|it| it.split.reads.iter().take(until).skip(from).map(|class| class.wait).sum()));
+        page.row(name, seconds(&|it| it.split.reads.iter().take(until).skip(from).sum()));
     }
     page.row("Writes and flushes", seconds(&|desktop| desktop.split.writes));
     page.row(
@@ -56,4 +59,31 @@ pub fn split(page: &mut Page, run: &Run) {
     page.text(&format!(
         "Half of the slowest 1% had powered on after {half:.0} s, and 90% after {most:.0} s: {machines}."
     ));
+}
+
+pub fn causes(page: &mut Page, run: &Run) {
+    let Some(report) = run.array().and_then(|machine| machine.reported.as_ref()) else { return };
+    let (count, slowest) = report.slowest();
+    let groups = [report.mean(), slowest];
+    page.heading("The causes, as the hosts measured them");
+    page.table(&["A boot's mean", &format!("All {}", report.boots), &format!("The slowest {count}")]);
+    page.row("**Its wait within its host, s**", groups.iter().map(|parts| parts.values().sum()));
+    for cause in Cause::ALL {
+        page.row(in_words(cause), groups.iter().map(|parts| seconds_of(cause, parts)));
+    }
+}
+
+fn in_words(cause: Cause) -> &'static str {
+    match cause {
+        Cause::Opening => "Attaching",
+        Cause::ThisHost => "Its own host",
+        Cause::OtherHosts => "Reads from other hosts",
+        Cause::Array => "Reads from the array",
+        Cause::Peers => "Its peers",
+        Cause::OldContent => "Partial writes",
+        Cause::Throttling => "Throttled writes",
+        Cause::Flushes => "Flushing",
+        Cause::Takeover => "A takeover",
+        Cause::Unanswered => "Requests with no answer",
+    }
 }

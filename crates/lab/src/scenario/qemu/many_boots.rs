@@ -15,9 +15,9 @@ use crate::cluster::{Arrival, Manager, export_name};
 use crate::content::Image;
 use crate::desktops::{Assignment, Desktop, Device, Kind, Ledger, Outcome, disk_name};
 use crate::scenario::conditions::Through;
-use crate::scenario::figures;
 use crate::scenario::report::Findings;
 use crate::scenario::rig::Rig;
+use crate::scenario::{causes, figures};
 use crate::single_requests::cpu_time;
 
 /// Their disks are attached and opened before the start, so the wait is only that of their requests.
@@ -30,7 +30,7 @@ pub fn run(rig: &Rig, desktops: &[Assignment], through: Through) -> Result<Findi
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (manager, mut tokens) = (Manager::by_commands(rig.lab)?, Vec::new());
-    let mut qemus = Vec::new();
+    let (mut qemus, began) = (Vec::new(), Instant::now());
     let socket_for = |desktop: &Assignment| {
         let (disk, dir) = (disk_name(desktop.desktop), folder.path().join(desktop.desktop.to_string()));
         std::fs::create_dir(&dir)?;
@@ -91,7 +91,7 @@ pub fn run(rig: &Rig, desktops: &[Assignment], through: Through) -> Result<Findi
         "stolen_s": stolen_s()? - stolen_before,
         "file_is_locked": file.map(|file| file.is_locked),
     });
-    Ok(figures::common(&seen, scale).with("qemu", figures))
+    Ok(causes::add(figures::common(&seen, scale).with("qemu", figures), rig.lab, &seen.outcome, began))
 }
 
 fn boot(mut device: Device, mut desktop: Desktop, start: Instant) -> Result<(Outcome, Ledger)> {
