@@ -218,6 +218,11 @@ impl Store {
         self.0.borrow().room_blocks()
     }
 
+    /// The part of that room which dirty data has not needed for a minute or two.
+    pub fn lasting_room_blocks(&self) -> usize {
+        self.0.borrow().lasting_room_blocks()
+    }
+
     /// How many new copies can come in before one that has not been used is evicted.
     pub fn copy_probation_blocks(&self) -> usize {
         self.0.borrow().copy_probation_blocks()
@@ -225,7 +230,7 @@ impl Store {
 
     /// Eviction goes by the minute.
     pub fn set_time(&self, now: Time) {
-        self.0.borrow_mut().minute = (now.since(Time::default()).as_secs() / 60) as u16;
+        self.0.borrow_mut().set_minute((now.since(Time::default()).as_secs() / 60) as u16);
     }
 
     /// Says how much the log's own tables take now, so that clean blocks make way for them too.

@@ -39,8 +39,10 @@ pub(crate) struct Table {
     pub pool_overhead_bytes: usize,
     pub withheld_bytes: usize,
     pub pinned: usize,
-    pub minute: u16,
     pub resident_uses: u64,
+    minute: u16,
+    /// The least that was left for clean blocks, in this minute and the last.
+    least_limits: [usize; 2],
     pub evicted: Vec<Block>,
     /// The keys of primaries that were evicted after they had been given up.
     pub discarded: Vec<u64>,
@@ -73,6 +75,7 @@ impl Table {
             pinned: 0,
             minute: 0,
             resident_uses: 0,
+            least_limits: [usize::MAX; 2],
             evicted: Vec::new(),
             discarded: Vec::new(),
             recalled: Vec::new(),
@@ -308,8 +311,23 @@ impl Table {
     }
 
     pub fn room_blocks(&self) -> usize {
-        let limit = self.clean_limit();
+        self.room_within(self.clean_limit())
+    }
+
+    pub fn lasting_room_blocks(&self) -> usize {
+        self.room_within(self.least_limits.into_iter().fold(self.clean_limit(), usize::min))
+    }
+
+    fn room_within(&self, limit: usize) -> usize {
         (limit - limit / COPY_SHARE).saturating_sub(self.clean(Role::Primary) + self.resident_blocks())
+    }
+
+    pub fn set_minute(&mut self, minute: u16) {
+        match minute.wrapping_sub(std::mem::replace(&mut self.minute, minute)) {
+            0 => {}
+            1 => self.least_limits = [self.clean_limit(), self.least_limits[0]],
+            _ => self.least_limits = [self.clean_limit(); 2],
+        }
     }
 
     pub fn copy_probation_blocks(&self) -> usize {
@@ -319,6 +337,7 @@ impl Table {
     /// Evicts until everything fits, or only pinned blocks are left.
     pub fn make_way(&mut self) {
         let (limit, residents) = (self.clean_limit(), self.resident_blocks());
+        self.least_limits[0] = self.least_limits[0].min(limit);
         // What is fetched ahead needs as much room beside residents as beside the copies whose place they have taken.
         self.queues[Role::Cached as usize].count_residents(residents);
         for role in [Role::Cached, Role::Primary] {

@@ -48,7 +48,7 @@ impl Directory {
         self.lookups.is_idle() && self.publisher.is_idle() && self.spill.is_idle()
     }
 
-    /// How many more primaries this host could hold.
+    /// How many primaries this host offers to take.
     pub fn room(&self) -> u32 {
         self.publisher.room()
     }

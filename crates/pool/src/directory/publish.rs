@@ -50,9 +50,9 @@ impl Publisher {
         self.changes.is_empty() && self.rescan.is_none()
     }
 
-    /// How many more primaries this host could hold.
+    /// How many primaries this host offers to take. Blocks in room that dirty data soon takes back would only be passed on.
     pub fn room(&self) -> u32 {
-        self.store.room_blocks().try_into().unwrap_or(u32::MAX)
+        self.store.lasting_room_blocks().try_into().unwrap_or(u32::MAX)
     }
 
     pub fn publish(&mut self, io: &mut Io, members: &Members, key: u64, change: Change) {

@@ -97,6 +97,28 @@ fn a_block_that_its_disk_overwrote_elsewhere_makes_way_first_unless_others_read_
 }
 
 #[test]
+fn hosts_whose_dirty_data_comes_and_goes_do_not_pass_their_blocks_to_and_fro() {
+    let mut cluster = Cluster::new(2, 8192);
+    let burst = |cluster: &mut Cluster, host: usize| {
+        let store = cluster.bed.hosts[host].store.clone();
+        let dirty = Vec::from_iter(own_blocks(1 << 20..(1 << 20) + 6000).into_iter().map(|block| store.pin(block)));
+        cluster.keep(host, 0..1);
+        drop(dirty);
+        let fresh = 100_000 + cluster.bed.now.since(Default::default()).as_millis() as u64;
+        cluster.keep(host, fresh..fresh + 1);
+    };
+    (0..2).for_each(|host| cluster.keep(host, host as u64 * 3000..(host as u64 + 1) * 3000));
+    (0..12).for_each(|turn| burst(&mut cluster, turn % 2));
+    let passed = cluster.sum(|stats| stats.blocks_passed);
+    assert!(passed < 2000, "{passed}");
+
+    cluster.bed.run_for(120 * SECOND);
+    cluster.keep(1, 9000..9001);
+    cluster.keep(0, 10_000..19_000);
+    assert!(cluster.sum(|stats| stats.blocks_passed) > passed + 2500, "room that has lasted is offered again");
+}
+
+#[test]
 fn what_one_disk_has_overwritten_is_still_found_for_another() {
     for overwriter in [0, 1] {
         let mut cluster = Cluster::new(4, 8192);
