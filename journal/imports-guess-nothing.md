@@ -39,7 +39,7 @@ A disk without a table can't be told. Its first streams are, byte for byte, the 
 | Flush first | It ends the cases that ZFS has had, in which dirty data was reported as a hole. It does nothing for a file system that goes on lying |
 | **Flush, and compare the reported data with the allocated size** | If more is allocated than the data explains, all of the file is read. A preallocated file, or parity on RAID-Z, costs only that time |
 
-This is no proof. A file system that compresses could hide a false hole in the difference, and so could any within the allowance of 16 KiB and 1/256.
+A fresh file also has [samples of its holes](bugs/false-hole-in-fresh-file-is-imported.md) read. This is no proof. A file system that compresses could hide a false hole in the difference, and so could any within the allowance of 16 KiB and 1/256.
 The doubt is not stored. An export once believed the holes that the adoption had doubted, and gave zeros, so each command that reads a plain disk's volume now judges it again. Hosts read all that they fingerprint.
 qemu-img relies on the flush for the temporary copy that it converts.
 

@@ -118,7 +118,10 @@ impl Operator {
                 check(&raw, raw_bytes).await?;
             }
             let volume = claims.make_unfilled(&claimed, raw_bytes).await?;
-            let digest = self.copy_in_and_index(&raw, &volume).await?;
+            let holes = Holes::of(&raw).context("can't flush the file")?;
+            // The checksum was of all that reads give, so the image must have just that.
+            let holes = if declared.sha256.is_some() && packing.container.is_none() { Holes::Doubted } else { holes };
+            let digest = self.copy_in_and_index(&raw, holes, &volume).await?;
             let is_unused = self.drained_disk_in(&file, size_bytes).await? == source;
             ensure!(is_unused, "{shown} was used as a disk during the import; stop its VM, and drain it");
             let is_unchanged = Stamp::of(&file)? == stamp && stamp.is_none_or(|it| it.size_bytes == size_bytes);

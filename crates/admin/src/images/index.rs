@@ -157,8 +157,8 @@ impl Operator {
     }
 
     /// Copies a file to a new volume, and indexes it in the same pass. Gives the digest, once both are flushed.
-    pub(crate) async fn copy_in_and_index(&self, file: &File, volume: &Volume) -> Result<Fingerprint> {
-        let (filling, holes) = (Filling::of(&self.array, volume), Holes::of(file).context("can't flush the file")?);
+    pub(crate) async fn copy_in_and_index(&self, file: &File, holes: Holes, volume: &Volume) -> Result<Fingerprint> {
+        let filling = Filling::of(&self.array, volume);
         let digest = self
             .write_index(volume, self.hash_pages("importing", volume, Source::Import(file, holes, &filling)))
             .await?;

@@ -2,7 +2,7 @@
 //!
 //! A lease would tell that too. But NFS 4 refuses one for other reasons, and it would count the hosts' own handles.
 
-use super::devices::{self, entries};
+use super::devices::{self, Target, entries};
 use anyhow::{Result, bail};
 use procfs::FromRead;
 use procfs::process::{MMPermissions, MMapPath, MemoryMap, MemoryMaps};
@@ -25,9 +25,16 @@ const NO_INODE: u64 = 0;
 /// blockpool, which keeps a released volume open for a while.
 pub(crate) fn ensure_no_writer(start: impl AsFd, path: &Path, shown: &str) -> Result<()> {
     let Some(file) = identity(&start, path) else { return Ok(()) };
-    let devices = devices::leading_to(&real_path(start, path)?, (file.2 == NO_INODE).then_some((file.0, file.1)));
-    if let Some(mount_point) = devices::writable_mount(&devices) {
-        bail!("{shown} is mounted for writing at {}; unmount it first", mount_point.display());
+    let target = match file {
+        (major, minor, NO_INODE) => Target::Device((major, minor)),
+        (major, minor, inode) => {
+            let size_bytes = statx(&start, path, AtFlags::EMPTY_PATH, StatxFlags::SIZE)?.stx_size;
+            Target::File { file_system: (major, minor), inode, size_bytes }
+        }
+    };
+    let devices = devices::leading_to(&real_path(start, path)?, target);
+    if let Some(place) = devices::writable_mount(&devices) {
+        bail!("{shown} is mounted for writing at {place}; unmount it first");
     }
     let leads_to_file = |other: Identity| other == file || other.2 == NO_INODE && devices.contains(&(other.0, other.1));
     let own = fs::read_link("/proc/self").ok().map(|pid| Path::new("/proc").join(pid));

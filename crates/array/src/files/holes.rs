@@ -1,17 +1,24 @@
 //! Whether a file's holes can be believed. Several releases of ZFS have called freshly written data a hole.
 
-use super::direct::next_data;
+use super::direct::{DirectFile, next_data};
+use blockpool_block::BLOCK_BYTES;
 use rustix::io::Errno;
+use std::collections::BTreeSet;
 use std::fs::{File, Metadata};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, UNIX_EPOCH};
 
 /// The unit of `st_blocks`.
 const STAT_BLOCK_BYTES: u64 = 512;
 /// A file system spends a few blocks on a file's own records, and up to this share of its data on finding that.
 const OVERHEAD_BYTES: u64 = 16 << 10;
 const OVERHEAD_SHARE: u64 = 256;
+/// ZFS counts a file's room only some seconds after a flush. The rest is for a server whose clock is behind.
+const FRESH_FOR: Duration = Duration::from_secs(600);
+/// So many places of a fresh file are tried, evenly spread.
+const SAMPLES: u64 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Holes {
@@ -28,7 +35,9 @@ impl Holes {
             Ok(()) | Err(Errno::INVAL | Errno::ROFS) => {}
             Err(error) => return Err(error.into()),
         }
-        Ok(if has_true_holes(file, &file.metadata()?) { Holes::Believed } else { Holes::Doubted })
+        let found = file.metadata()?;
+        let is_false = !has_true_holes(file, &found) || is_fresh(&found) && has_data_in_hole(file, found.len())?;
+        Ok(if is_false { Holes::Doubted } else { Holes::Believed })
     }
 
     /// The first stretch of these bytes that may hold data.
@@ -38,6 +47,30 @@ impl Holes {
             Holes::Doubted => Some(bytes).filter(|bytes| !bytes.is_empty()),
         }
     }
+}
+
+fn is_fresh(found: &Metadata) -> bool {
+    let changed = Duration::from_secs(found.ctime().try_into().unwrap_or(0));
+    UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(changed) < FRESH_FOR
+}
+
+/// Reads the first block of a hole at or after each sampled place. That finds the end of a copy that is not yet counted.
+fn has_data_in_hole(file: &File, size_bytes: u64) -> io::Result<bool> {
+    const BLOCK: u64 = BLOCK_BYTES as u64;
+    let (mut places, mut data) = (BTreeSet::new(), Some(0..0));
+    for place in (0..SAMPLES).map(|sample| size_bytes / SAMPLES * sample / BLOCK * BLOCK) {
+        if data.as_ref().is_some_and(|data| data.end <= place) {
+            data = next_data(file, place..size_bytes);
+        }
+        places.insert(match &data {
+            Some(data) if data.start < place + BLOCK => data.end.next_multiple_of(BLOCK),
+            _ => place,
+        });
+    }
+    let file = DirectFile::received(file.try_clone()?);
+    let has_data =
+        |place: &u64| file.read_at_most(*place, BLOCK_BYTES).is_ok_and(|it| it.iter().any(|byte| *byte != 0));
+    Ok(places.range(..size_bytes).any(has_data))
 }
 
 /// Whether the data that the file admits to explains the room that it takes.
