@@ -10,7 +10,7 @@ use super::log_limit::LogLimit;
 use super::mailbox::{Event, Mailbox};
 use super::metrics::BackgroundStats;
 use super::progress::LocalRecords;
-use blockpool_array::{Array, Operation, Outcome};
+use blockpool_array::{Array, Operation, Outcome, Requests};
 use blockpool_block::{ArrayOp, BLOCK_BYTES, DiskId, Folder, FolderOp, Incarnation};
 use blockpool_cluster::etcd::Etcd;
 use blockpool_cluster::links::{self, Dial};
@@ -42,7 +42,12 @@ pub struct BackgroundIo {
 
 impl BackgroundIo {
     pub fn stats(&self) -> BackgroundStats {
-        BackgroundStats { etcd_failures: self.stats.etcd_failures + self.etcd.failed_renewals(), ..self.stats }
+        let mut stats = self.stats;
+        stats.etcd_failures += self.etcd.failed_renewals();
+        if let Some(Requests { reads, writes, others, ops }) = self.array.requests() {
+            (stats.array_reads, stats.array_writes, stats.array_others, stats.array_ops) = (reads, writes, others, ops);
+        }
+        stats
     }
 
     pub fn array(&mut self, tag: u64, op: ArrayOp) -> AbortHandle {

@@ -358,7 +358,7 @@ impl Driver {
             Event::Attaching { token, began } => self.activity.note_attach(token, began),
             Event::Records(upto, asker) => {
                 self.catch_up_with_hits();
-                let (reads, array_ops) = (Reads::of(&self.host.status()), self.background.stats.array_ops);
+                let (reads, array_ops) = (Reads::of(&self.host.status()), self.background.stats().array_ops);
                 _ = asker.send(self.activity.take_records(upto, reads, array_ops));
             }
             Event::RecentUsage(disk, asker) => drop(asker.send(self.activity.recent_usage(disk))),

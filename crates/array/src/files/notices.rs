@@ -1,6 +1,7 @@
 //! Notices as empty files, in folders below one hidden folder.
 
 use super::directory::{Directory, if_present};
+use super::requests;
 use std::fs::{self, File};
 use std::io;
 
@@ -9,6 +10,7 @@ pub const FOLDER: &str = ".blockpool/notices";
 /// Durable once it returns.
 pub fn post(directory: &Directory, folder: &str, name: &str) -> io::Result<()> {
     let folder = format!("{FOLDER}/{folder}");
+    requests::count(requests::OPEN);
     let create = || File::create(directory.join(&folder).join(name));
     let durable_folders = || directory.durable_folders.lock().expect("not poisoned");
     // A folder is made and flushed only once, unless it has gone.
@@ -36,5 +38,6 @@ pub fn list(directory: &Directory, folder: &str) -> io::Result<Vec<String>> {
     if directory.attributes(FOLDER)?.is_none() || directory.attributes(&folder)?.is_none() {
         return Ok(Vec::new());
     }
+    requests::count(requests::LISTING);
     fs::read_dir(directory.join(folder))?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
 }

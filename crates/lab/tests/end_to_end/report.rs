@@ -1,6 +1,7 @@
 //! `blockpool report` and `disk show` agree with what guests have done and waited for.
 
 use crate::harness::{Cluster, MIB, assert_same, random_bytes, wait_until};
+use blockpool_lab::abilities::Ability;
 use blockpool_lab::cluster::{Backend, Node};
 use serde_json::Value;
 use std::time::{Duration, Instant};
@@ -136,4 +137,18 @@ fn df_says_which_hosts_have_no_room_for_the_boots() {
     wait_until("no host has room for the large boot", || {
         cluster.ok("df").contains("fit in the memory of 3 of 3 hosts")
     });
+}
+
+#[test]
+fn the_arrays_ops_include_what_a_mount_is_asked_while_nothing_happens() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Mount);
+    let reported = || json(&cluster, "report")["saved"]["array_ops"].as_f64().unwrap();
+    let counted = || cluster.array_metrics().sum("array_ops_total");
+    let (reported_before, counted_before) = (reported(), counted());
+    wait_until("the hosts have polled", || counted() >= counted_before + 200.0);
+    let (counted, reported) = (counted() - counted_before, reported() - reported_before);
+    assert!(2.0 * reported >= counted, "the report has {reported} of {counted} ops");
 }

@@ -4,6 +4,7 @@
 
 use super::super::directory::{if_present, make_folder, remove_folder};
 use super::names::{HEAD, Place, is_valid};
+use crate::files::requests;
 use blockpool_block::HeadName;
 use std::fs::{self, File};
 use std::io;
@@ -71,6 +72,7 @@ pub(super) fn swap(disk: &Place, from: &str, to: &str) -> io::Result<()> {
         return Err(io::Error::new(io::ErrorKind::InvalidInput, "a rename to the same name proves nothing"));
     }
     let heads = disk.inside(HEAD);
+    requests::count(1);
     fs::rename(heads.entry(from)?.path(), heads.entry(to)?.path())?;
     heads.sync()
 }

@@ -12,6 +12,7 @@ mod head;
 mod names;
 
 use super::directory::{Attributes, Directory, if_present, remove_folder, room_around};
+use super::requests;
 use blockpool_block::{DiskId, FileName, Folder, FolderError, FolderOp, FolderReply, FolderResult, ReserveOp};
 use contents::Contents;
 use names::{Medium, Place};
@@ -178,6 +179,7 @@ fn publish(draft: &Place, disk: &Place, head: &str) -> io::Result<()> {
 /// While the head is there, an interrupted removal is known for what it is (D11).
 fn remove(folder: &Place) -> io::Result<()> {
     for name in folder.list()?.iter().filter(|name| names::is_valid(name)) {
+        requests::count(1);
         if_present(fs::remove_file(folder.inside(name).path()))?;
     }
     folder.sync()?;

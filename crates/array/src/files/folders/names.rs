@@ -4,6 +4,7 @@ use super::super::directory::{Attributes, Directory, if_present};
 use super::super::mount_table;
 use super::super::renames::Renames;
 use crate::files::privacy::FOLDER_MODE;
+use crate::files::requests;
 use rustix::fs::{Advice, AtFlags, CWD, Dir};
 use rustix::io::Errno;
 use std::fs::{self, File};
@@ -103,7 +104,10 @@ impl<'a> Place<'a> {
     /// Makes this folder's entries durable.
     pub fn sync(&self) -> io::Result<()> {
         match self.medium {
-            Medium::Shared => File::open(&self.path)?.sync_all(),
+            Medium::Shared => {
+                requests::count(1);
+                File::open(&self.path)?.sync_all()
+            }
             // An NFS server commits a change of names before it answers.
             Medium::Nfs | Medium::Private | Medium::Backup => Ok(()),
         }
@@ -111,6 +115,7 @@ impl<'a> Place<'a> {
 
     /// Durably, if it isn't there.
     pub fn make_folder(&self) -> io::Result<()> {
+        requests::count(1);
         match fs::DirBuilder::new().mode(FOLDER_MODE).create(&self.path) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
             _ => self.parent().sync(),
@@ -128,6 +133,7 @@ impl<'a> Place<'a> {
     }
 
     fn refuses_link(&self) -> io::Result<bool> {
+        requests::count(1);
         match rustix::fs::linkat(CWD, self.parent().path.join("."), CWD, &self.path, AtFlags::empty()) {
             Err(Errno::EXIST) => Ok(true),
             Ok(()) | Err(Errno::PERM | Errno::NOENT | Errno::ROFS | Errno::ACCESS) => Ok(false),
@@ -146,6 +152,7 @@ impl<'a> Place<'a> {
     /// A change of its own makes it drop the listing, even if the server refuses that.
     pub fn list(&self) -> io::Result<Vec<String>> {
         if self.medium == Medium::Nfs {
+            requests::count(requests::OPEN + 1);
             let stirrer = self.path.join(STIRRER);
             _ = File::create_new(&stirrer);
             _ = fs::remove_file(&stirrer);
@@ -155,6 +162,7 @@ impl<'a> Place<'a> {
 
     /// On NFS 3 this may be stale.
     pub fn list_cheaply(&self) -> io::Result<Vec<String>> {
+        requests::count(requests::LISTING);
         let folder = File::open(&self.path)?;
         if self.medium == Medium::Nfs {
             rustix::fs::fadvise(&folder, 0, None, Advice::DontNeed)?;

@@ -12,6 +12,7 @@ mod wire;
 pub use process::serve_writes;
 
 use super::handles::Handle;
+use super::requests;
 use super::sessions::{MarkFiles, Root, SystemClock, holder};
 use crate::fencing::{ALL_SESSIONS, Counter, Holder, LOOK_EVERY, Marks, StandIn, WriterId, Writes};
 use crate::{Change, Host};
@@ -118,6 +119,11 @@ impl Writer {
             Change::Discard { offset, length, space } => (Action::Discard { offset, length, space }, &[][..]),
             Change::Flush => (Action::Flush, &[][..]),
         };
+        // The writer reads its fence mark before each change, which stands for a flush's own request too.
+        requests::count(1);
+        if !matches!(change, Change::Flush) {
+            requests::count_write(payload.len());
+        }
         let send =
             |channel: Arc<_>| wire::send(&channel, &Request { session, volume, action }, payload).map(|()| channel);
         // The writer acts only on a whole request, so after an error here nothing can land.
@@ -151,7 +157,13 @@ impl Writer {
 
 /// Waits for the process to end, and then stands in for it until its sessions are fenced.
 fn watch(writer: &Weak<Writer>, mut child: Child, mut stand_in: StandIn<MarkFiles>) {
+    let mut next_look = Instant::now();
     while is_alive(&mut child) {
+        // The process looks for a request to give its sessions up, and doesn't report that.
+        if next_look <= Instant::now() {
+            requests::count(1);
+            next_look += LOOK_EVERY;
+        }
         writer.upgrade().inspect(|writer| writer.channels.close_idle());
         thread::sleep(CHECK_EVERY);
     }
