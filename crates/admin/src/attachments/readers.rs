@@ -4,7 +4,7 @@ use crate::attachments::in_use::ANSWER_TO_DISCARD_WITHIN;
 use crate::{Operator, first_failure};
 use anyhow::{Context, Result, bail};
 use blockpool_block::{DiskId, HostId, Image};
-use blockpool_cluster::etcd::{HostEntry, LiveHost, Named};
+use blockpool_cluster::etcd::{HostEntry, Named};
 use blockpool_cluster::links::{Content, Reader};
 use blockpool_cluster::pins::{Pin, pinned_disk};
 use blockpool_nbd::{Address, Uri};
@@ -98,12 +98,16 @@ impl Operator {
 
     /// A silent host's readers are left out, since one host's failure must not stop every delete and migration.
     async fn readers(&self, is_meant: impl Fn(&Reader) -> bool) -> Result<Vec<HostsReader>> {
-        let ask = async |host: &LiveHost| {
-            let readers = self.readers_at(host.address).await.unwrap_or_default();
-            Vec::from_iter(readers.into_iter().map(|reader| HostsReader { host: host.name.clone(), reader }))
+        let ask = async |(host, address): (&String, SocketAddr)| {
+            let readers = self.readers_at(address).await.unwrap_or_default();
+            Vec::from_iter(readers.into_iter().map(|reader| HostsReader { host: host.clone(), reader }))
         };
+        // These are found first, so that no answer grows old while a dead host is waited for.
         let members = self.contacts.members().await?;
-        let answers = join_all(Vec::from_iter(members.values().map(ask))).await;
+        let lapsed = self.contacts.lapsed(&members).await?;
+        let hosts = members.values().map(|host| (&host.name, host.address));
+        let hosts = hosts.chain(lapsed.iter().map(|(host, _)| (&host.name, host.address)));
+        let answers = join_all(Vec::from_iter(hosts.map(ask))).await;
         Ok(answers.into_iter().flatten().filter(|it| is_meant(&it.reader)).collect())
     }
 

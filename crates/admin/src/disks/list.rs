@@ -3,7 +3,7 @@
 use crate::Operator;
 use crate::disks::heads::Glance;
 use crate::disks::waits::{Wait, patience, stops_disk};
-use crate::hosts::contacts::{SURVEY_TIMEOUT, Survey};
+use crate::hosts::contacts::{SURVEY_TIMEOUT, Scope, Survey};
 use crate::hosts::copies::Reports;
 use anyhow::Result;
 use blockpool_block::{Attachment, DiskRecord, Image, Incarnation, SessionId, Set, Token};
@@ -12,7 +12,7 @@ use blockpool_disk::{Head, Role, Throttled, Trouble};
 use futures::future::{join_all, try_join_all};
 use serde::Serialize;
 use std::collections::{BTreeSet, HashMap};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::time::timeout;
 
 pub(crate) const BOOT_WITHIN: Duration = Duration::from_secs(5);
@@ -160,12 +160,20 @@ impl DiskRow {
 impl Operator {
     /// In alphabetical order.
     pub async fn list_disks(&self) -> Result<Vec<DiskRow>> {
-        let (rows, _) = self.look_at(self.etcd.disks().await?).await?;
+        self.list_disks_by(Scope::AllHosts).await
+    }
+
+    pub(crate) async fn list_disks_by(&self, scope: Scope) -> Result<Vec<DiskRow>> {
+        let (rows, _) = self.look_by(scope, self.etcd.disks().await?).await?;
         Ok(rows.into_iter().filter(|row| !row.has_ended()).collect())
     }
 
     /// Also gives the survey that confirmed their copies.
     pub(crate) async fn look_at(&self, disks: Vec<DiskRecord>) -> Result<(Vec<DiskRow>, Survey)> {
+        self.look_by(Scope::AllHosts, disks).await
+    }
+
+    pub(crate) async fn look_by(&self, scope: Scope, disks: Vec<DiskRecord>) -> Result<(Vec<DiskRow>, Survey)> {
         let (mut earlier, glance) = (None::<Survey>, Glance::at(&self.array));
         loop {
             // Heads first: a host that they name has then had time to be in the survey.
@@ -173,9 +181,11 @@ impl Operator {
                 ..=READ_ONE_BY_ONE => self.etcd.witnesses_of(&Vec::from_iter(disks.iter().map(|disk| disk.id))).await?,
                 _ => self.etcd.witnesses().await?,
             };
-            let survey = self.contacts.survey_after(earlier.as_ref()).await?;
+            let began = Instant::now();
+            let survey = self.contacts.survey_after(scope, earlier.as_ref()).await?;
+            let was_slow = earlier.is_none() && began.elapsed() >= SURVEY_TIMEOUT;
             let ownerless =
-                witnesses.values().filter(|it| it.head.owner().is_none_or(|owner| !survey.is_member(owner)));
+                witnesses.values().filter(|it| it.head.owner().is_none_or(|owner| !survey.is_running(owner)));
             let mut sessions = unfenced_sessions(&survey);
             sessions.extend(ownerless.filter_map(|witness| witness.head.home_writer));
             let writers = join_all(sessions.into_iter().map(async |it| (it, self.holder_of(it).await)));
@@ -189,7 +199,7 @@ impl Operator {
             }));
             let rows = join_all(rows).await;
             // While a silent host was waited for, the others' answers grew old.
-            let has_waited = survey.silent_hosts() > earlier.as_ref().map_or(0, Survey::silent_hosts);
+            let has_waited = was_slow || survey.silent_hosts() > earlier.as_ref().map_or(0, Survey::silent_hosts);
             // A disk also looks short if its head changed while the hosts were asked.
             let needs_second_look = earlier.is_none() && rows.iter().any(|row| row.short_of_copies);
             if !has_waited && !needs_second_look {
@@ -245,7 +255,8 @@ impl<'a> Sources<'a> {
     /// No host takes an unused disk over before this fence, so none would report it.
     fn dead_writer(&self, head: &Head) -> Option<SessionId> {
         let host = self.writers.get(&head.home_writer?)?.as_ref()?;
-        head.home_writer.filter(|_| !self.survey.members.values().any(|live| live.name == *host))
+        let is_member = self.survey.members.values().any(|live| live.name == *host);
+        head.home_writer.filter(|_| !is_member && !self.survey.answers().any(|status| status.name == *host))
     }
 
     fn has_idle_vm(&self, head: &Head) -> bool {

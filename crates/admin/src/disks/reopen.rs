@@ -5,6 +5,7 @@ use crate::disks::asking::{LOOK_EVERY, UNREACHABLE_FOR_GOOD, choose_host};
 use crate::disks::heads::Glance;
 use crate::disks::list::{DiskRow, DiskState};
 use crate::folders::{Storage, page_cache};
+use crate::hosts::contacts::Scope;
 use crate::hosts::roll_call::RollCall;
 use crate::{Operator, first_failure, some_of};
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -46,7 +47,7 @@ impl Operator {
     /// Refused for a disk that has lost nothing. No names means every disk that waits for this. `say` gets each disk's
     /// outcome before that disk is changed.
     pub async fn reopen(&self, names: &[impl AsRef<str>], accepted: Acceptance, say: impl Fn(&str)) -> Result<()> {
-        let (mut rows, _) = self.look_at(self.disks_named(names).await?).await?;
+        let (mut rows, _) = self.look_by(Scope::Members, self.disks_named(names).await?).await?;
         let glance = Glance::at(&self.array);
         let are_waiting = try_join_all(rows.iter_mut().map(|row| self.waits_for_reopen(&glance, row))).await?;
         let unseen = rows.iter().zip(&are_waiting).filter(|(_, waits)| waits.is_none() && names.is_empty());

@@ -21,6 +21,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const HOSTS_AT_ONCE: usize = 256;
 /// This is what so many dead hosts cost a listing.
 pub const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A command that asks again and again waits for a dead host only once in so long.
+const SILENCE_STANDS_FOR: Duration = Duration::from_secs(10);
 /// How many of a command's disks may work on the array at once, while no host runs.
 const TURNS: usize = 64;
 
@@ -36,6 +38,8 @@ pub struct Contacts {
     members: Recent<Arc<LiveHosts>>,
     by_host: Mutex<HashMap<HostId, Arc<Recent<Option<LiveHost>>>>>,
     turns: Semaphore,
+    /// When each host that is no member has last failed to answer in time.
+    silent_since: Mutex<HashMap<Incarnation, Instant>>,
     by_address: Mutex<HashMap<SocketAddr, Arc<Contact>>>,
 }
 
@@ -48,10 +52,20 @@ struct Contact {
     status: Recent<Answer<Arc<HostStatus>>>,
 }
 
+/// Whom a survey asks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Scope {
+    /// For a command that needs hosts which can act, or that calls the roll itself.
+    Members,
+    /// Also the hosts whose membership has lapsed. One that has lost only etcd goes on serving.
+    AllHosts,
+}
+
 /// Every host and what it says, at about one moment.
 pub struct Survey {
     pub hosts: BTreeMap<HostId, HostEntry>,
     pub members: Arc<LiveHosts>,
+    /// Of each member, and of any other host that has answered.
     pub statuses: BTreeMap<Incarnation, Answer<Arc<HostStatus>>>,
 }
 
@@ -64,6 +78,7 @@ impl Contacts {
             members: Recent::default(),
             by_host: Mutex::default(),
             turns,
+            silent_since: Mutex::default(),
             by_address: Mutex::default(),
         }
     }
@@ -92,13 +107,45 @@ impl Contacts {
     }
 
     pub async fn survey(&self) -> Result<Survey> {
-        self.survey_after(None).await
+        self.survey_after(Scope::Members, None).await
+    }
+
+    /// The hosts that answer although they are no members.
+    pub async fn lapsed(&self, members: &LiveHosts) -> Result<Vec<(HostEntry, Arc<HostStatus>)>> {
+        self.lapsed_among(&self.etcd.hosts().await?, members).await
+    }
+
+    async fn lapsed_among(
+        &self,
+        hosts: &[HostEntry],
+        members: &LiveHosts,
+    ) -> Result<Vec<(HostEntry, Arc<HostStatus>)>> {
+        let ask = async |host: &HostEntry| {
+            if self.silent_since.lock().await.get(&host.id).is_some_and(|since| since.elapsed() < SILENCE_STANDS_FOR) {
+                return None;
+            }
+            let answer = self.status_within(SURVEY_TIMEOUT, host.address).await;
+            // To learn that a machine on this network is off also takes seconds.
+            if answer.as_ref().is_err_and(|why| why == TIMED_OUT) {
+                self.silent_since.lock().await.insert(host.id, Instant::now());
+            }
+            Some((host.clone(), answer.ok().filter(|status| status.id == host.id)?))
+        };
+        let others = hosts.iter().filter(|host| !host.retired && !host.powered_off && !members.contains_key(&host.id));
+        let answers = stream::iter(Vec::from_iter(others.map(ask))).buffer_unordered(HOSTS_AT_ONCE);
+        let mut lapsed = Vec::from_iter(answers.collect::<Vec<_>>().await.into_iter().flatten());
+        if !lapsed.is_empty() {
+            // A recovery makes entries for the daemons of the former cluster.
+            let cluster = self.etcd.cluster().await?;
+            lapsed.retain(|(_, status)| Some(status.cluster) == cluster);
+        }
+        Ok(lapsed)
     }
 
     /// Doesn't wait again for the hosts that failed to answer the `earlier` one.
-    pub async fn survey_after(&self, earlier: Option<&Survey>) -> Result<Survey> {
+    pub async fn survey_after(&self, scope: Scope, earlier: Option<&Survey>) -> Result<Survey> {
         let members = self.members_now().await?;
-        let hosts = self.etcd.hosts().await?.into_iter().map(|host| (host.id.host, host)).collect();
+        let hosts = self.etcd.hosts().await?;
         let ask = async |(id, live): (&Incarnation, &LiveHost)| {
             if let Some(Err(why)) = earlier.and_then(|earlier| earlier.statuses.get(id)) {
                 return (*id, Err(why.clone()));
@@ -108,9 +155,12 @@ impl Contacts {
                 answer => (*id, answer),
             }
         };
-        let statuses =
-            stream::iter(Vec::from_iter(members.iter().map(ask))).buffer_unordered(HOSTS_AT_ONCE).collect().await;
-        Ok(Survey { hosts, members, statuses })
+        let of_members = stream::iter(Vec::from_iter(members.iter().map(ask))).buffer_unordered(HOSTS_AT_ONCE);
+        let others = if scope == Scope::AllHosts { &hosts[..] } else { &[] };
+        let (mut statuses, lapsed) =
+            tokio::join!(of_members.collect::<BTreeMap<_, _>>(), self.lapsed_among(others, &members));
+        statuses.extend(lapsed?.into_iter().map(|(host, status)| (host.id, Ok(status))));
+        Ok(Survey { hosts: hosts.into_iter().map(|host| (host.id.host, host)).collect(), members, statuses })
     }
 
     pub async fn status(&self, address: SocketAddr) -> Answer<Arc<HostStatus>> {
@@ -207,6 +257,11 @@ impl Survey {
 
     pub fn silent_hosts(&self) -> usize {
         self.statuses.values().filter(|answer| answer.is_err()).count()
+    }
+
+    /// Whether it is a member, or has answered.
+    pub fn is_running(&self, host: Incarnation) -> bool {
+        self.statuses.contains_key(&host)
     }
 
     pub fn name(&self, host: Incarnation) -> String {

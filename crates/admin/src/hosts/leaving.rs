@@ -1,6 +1,7 @@
 //! Commands about one host.
 
 use crate::disks::waits::patience;
+use crate::hosts::contacts::Scope;
 use crate::{Operator, notice, on_array, some_of};
 use anyhow::{Context, Result, anyhow, ensure};
 use blockpool_array::notices::Daemon;
@@ -183,7 +184,7 @@ impl Operator {
             )),
             Trust::Revoke => self.revoke_host(name, &holdings).await?,
         }
-        if self.list_disks().await?.iter().flat_map(|disk| &disk.unfenced).any(|host| host == name) {
+        if self.list_disks_by(Scope::Members).await?.iter().flat_map(|disk| &disk.unfenced).any(|host| host == name) {
             notice(&format!(
                 "{name} is still not fenced, and disks wait for that; if it is off, run `blockpool fence {name} --powered-off`"
             ));
@@ -201,7 +202,9 @@ impl Operator {
         let entry = self.host(name).await?;
         ensure!(self.running(&entry).await?.is_empty(), "{name} is running; evacuate it first");
         // A reopen or a delete takes a forgotten holder for gone (R28).
-        if let Some(disk) = self.list_disks().await?.iter().find(|disk| disk.only_on.contains(&entry.id)) {
+        if let Some(disk) =
+            self.list_disks_by(Scope::Members).await?.iter().find(|disk| disk.only_on.contains(&entry.id))
+        {
             let roll_call = self.call_roll(&[entry.id]).await?;
             roll_call
                 .ensure_explained(&[entry.id])

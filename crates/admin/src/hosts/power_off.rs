@@ -41,7 +41,7 @@ impl PowerOffAdvice<'_> {
             format!(
                 "{name} is still a member, but doesn't answer; look again in a few seconds, and check its daemon's log"
             )
-        } else if self.survey.is_member(host) {
+        } else if self.survey.has_answered(host) {
             let after_reboot = format!(". If its machine has been rebooted since and this lasts, run {vouch}");
             format!(
                 "{name} is alive, but some of its writes may still land: leave it running, and check its path to the \

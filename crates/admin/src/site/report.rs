@@ -105,10 +105,12 @@ impl Operator {
         let (members, mut hosts) =
             tokio::try_join!(self.contacts.members_now(), async { Ok(self.etcd.hosts().await?) })?;
         hosts.retain(|host| !host.retired);
+        let lapsed = self.contacts.lapsed(&members).await?;
         let bar = self.bars.bar("asking", hosts.len() as u64, "{prefix} [{wide_bar}] {pos}/{len} hosts");
         let ask = async |host: HostEntry| {
-            let digest = match members.values().find(|live| live.member.id.host == host.id.host) {
-                Some(live) => self.contacts.ask(live.address, ANSWER_WITHIN, async |it| it.digest(span).await).await,
+            let member = members.values().find(|live| live.member.id.host == host.id.host).map(|live| live.address);
+            let digest = match member.or(lapsed.iter().any(|(it, _)| it.id == host.id).then_some(host.address)) {
+                Some(address) => self.contacts.ask(address, ANSWER_WITHIN, async |it| it.digest(span).await).await,
                 None => Err("it is down".into()),
             };
             bar.inc(1);

@@ -10,6 +10,8 @@ use serde::Serialize;
 pub enum HostState {
     Up,
     Leaving,
+    /// It answers, but is no member, since it can't reach etcd.
+    Lapsed,
     /// A member that this command can't reach.
     Silent,
     Down,
@@ -88,7 +90,7 @@ impl Totals {
             drain_estimate_seconds: disks.iter().all(|disk| disk.wait.is_none()).then_some(0.0),
             ..Totals::default()
         };
-        let answering = hosts.iter().filter(|host| matches!(host.state, HostState::Up | HostState::Leaving));
+        let answering = hosts.iter().filter(|host| !matches!(host.state, HostState::Silent | HostState::Down));
         answering.map(|host| &host.totals).fold(unlogged, Totals::add)
     }
 

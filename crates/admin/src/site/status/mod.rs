@@ -85,6 +85,7 @@ fn host_row(entry: &HostEntry, survey: &Survey) -> HostRow {
         domain: entry.domain.clone(),
         state: match answer {
             Some(Ok(status)) if status.leaving => HostState::Leaving,
+            Some(Ok(_)) if !survey.is_member(entry.id) => HostState::Lapsed,
             Some(Ok(_)) => HostState::Up,
             Some(Err(_)) => HostState::Silent,
             None => HostState::Down,

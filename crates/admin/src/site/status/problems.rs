@@ -194,6 +194,11 @@ fn of_host(problems: &mut Problems, host: &HostRow, survey: &Survey, advice: &Po
             "leaving",
             "wait for its daemon to end, and don't kill it: it may hold the only copy of some writes",
         ),
+        HostState::Lapsed => (
+            Severity::Warning,
+            "runs, but has lost etcd, so its disks can't replace a peer and no VM can start there",
+            "leave its daemon and its VMs running, and check its way to etcd",
+        ),
         HostState::Silent => {
             (Severity::Warning, "a member, but not answering", "check its daemon's log, and the way to host.advertise")
         }
