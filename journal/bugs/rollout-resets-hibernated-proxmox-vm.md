@@ -5,7 +5,7 @@ operations.md says that a clone which a saved VM needs counts as attached. The s
 
 **Cause.** `try_to_end` (proxmox/activation.rs) sets no mark `saved`, although the VM's configuration has `vmstate` by then. Nor does a start check the last writer.
 
-**Fix.** A deactivation sets the mark if a VM that has the volume as a drive has `vmstate`, and clears it otherwise. A resume still doesn't check the last writer, so a reset with `--force` is the operator's word.
+**Fix.** A deactivation sets the mark if a VM that has the volume as a drive has `vmstate`, and clears it otherwise. [A later fix](hibernated-proxmox-vm-resumes-on-older-disk.md) checks the last writer at the resume.
 
 **Test.** The script of this name, and `a_volume_is_kept_while_its_vm_is_hibernated_and_no_longer`.
 

@@ -3,6 +3,7 @@
 //! Those calls don't come in pairs, and also come for volumes whose VM is running. The ledger goes by the disk's name,
 //! since a call doesn't say which VM it is for.
 
+use super::hibernation;
 use super::node::Node;
 use super::volume::{ATTACHMENT_NAME, Kind, Volume};
 use super::watch;
@@ -42,6 +43,13 @@ pub async fn activate(site: &Site, node: &Node, volume: &Volume, purpose: Purpos
         |slot: Option<Attachment>| slot.map(|it| it.token).filter(|token| earlier.iter().any(|it| it.token == *token));
     let is_active = own(attachments.current).is_some()
         || own(attachments.incoming).map_or(Ok(false), |token| may_yet_arrive(site, node, volume, token))?;
+    // A task is refused too, since its token would hide the other writer from the VM's start.
+    let start_mode = async || {
+        if volume.name.is_cloud_init() || !node.is_hibernated(volume)? || !node.running_users_of(volume)?.is_empty() {
+            return anyhow::Ok(AttachMode::Start);
+        }
+        Ok(AttachMode::Resume { after: hibernation::resumable_after(volume, &operator.head_of(disk).await?)? })
+    };
     let (mode, source) = match purpose {
         Purpose::Use if is_active => return Ok(()),
         Purpose::Use => {
@@ -64,9 +72,9 @@ pub async fn activate(site: &Site, node: &Node, volume: &Volume, purpose: Purpos
             // Several tasks may copy a stopped VM's volume at once. The VM gets a token of its own when it starts.
             multi_conn |=
                 node.running_users_of(volume)?.is_empty() && (is_configured || !node.is_running(volume.name.owner)?);
-            (AttachMode::Start, None)
+            (start_mode().await?, None)
         }
-        Purpose::Start => (AttachMode::Start, None),
+        Purpose::Start => (start_mode().await?, None),
         Purpose::Migration { from } => {
             let host = operator.id_of_host(&from).await.context("each host must have the name of its Proxmox node")?;
             let source = attachments
@@ -136,8 +144,10 @@ async fn try_to_end(site: &Site, node: &Node, volume: &Volume, token: Token) -> 
     if !node.running_users_of(volume)?.is_empty() {
         return Ok(true);
     }
-    let marks = MarkChange { saved: Some(node.is_hibernated(volume)?), ..MarkChange::NONE };
-    let detach = Step::Part(Parting { last_writer: Some(token), marks, ..Parting::default() });
+    let is_hibernated = node.is_hibernated(volume)?;
+    let last_writer = Some(if is_hibernated { hibernation::memory_of(token) } else { token });
+    let marks = MarkChange { saved: Some(is_hibernated), used: is_hibernated.then_some(true), ..MarkChange::NONE };
+    let detach = Step::Part(Parting { last_writer, marks, ..Parting::default() });
     // A VM that is still this node's may have run since it sent its memory, so it hands nothing over (A6).
     let step = if node.has_as_drive(volume)? { detach } else { Step::Leave };
     end(site, disk, held, step).await.map(|()| true)

@@ -1,6 +1,7 @@
 //! What Proxmox VE's storage plug-in calls (docs/proxmox.md). The plug-in only passes arguments on and answers back.
 
 mod activation;
+mod hibernation;
 mod monitor;
 mod naming;
 mod node;

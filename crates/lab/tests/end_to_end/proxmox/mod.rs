@@ -317,3 +317,32 @@ fn a_volume_is_kept_while_its_vm_is_hibernated_and_no_longer() {
     run_and_stop("");
     cluster.ok(&format!("disk delete {DISK}"));
 }
+
+#[test]
+fn a_hibernated_vm_resumes_only_if_no_other_has_had_its_volume() {
+    let cluster = cluster();
+    let [node, ..] = &Pve::nodes(&cluster);
+    let volume = node.import(100, &[1; 4096]);
+    let tool = |command| {
+        cluster
+            .command(&["disk", "run", DISK, "--host", "host-1", "--", "qemu-io", "-f", "raw", "-c", command, "{}"])
+            .succeeds()
+    };
+    for is_deactivated in [true, false] {
+        let hibernate = || {
+            let vm = node.start(100, &volume, None);
+            vm.guest().write(0, &[2; 512]);
+            node.configure(100, &volume, "vmstate: local:100/state.raw");
+            drop(vm);
+            is_deactivated.then(|| node.deactivate(&volume));
+        };
+        node.configure(100, &volume, "");
+        hibernate();
+        hibernate();
+        assert_eq!(node.copy(&volume, None)[..512], [2; 512]);
+        hibernate();
+        tool("write -P 3 0 512");
+        tool("read -P 3 0 512");
+        assert_refused(node.prepare(&[], &volume, None), "no longer fits");
+    }
+}
