@@ -22,7 +22,7 @@ A source's write in that time is missed if either daemon ends before the two are
 A rescue file can't tell inherited writes from new ones, so the note first flushes, for at most half a second. If that was too short and all holders then end, the source counts as having run.
 
 The log can't tell a write that a stopped vhost-user guest has left open from a new one. Making such a write wait was rejected, since the guest of a failed migration may need it.
-Leaving it out of what the owner tells a taker was built and undone, since that [lost a new write](bugs/handover-misses-write-made-during-restart.md). So it counts, and [a handover may be refused wrongly](bugs/migrated-source-is-said-to-have-run.md).
+Leaving it out of what the owner tells a taker was built and undone, since that [lost a new write](bugs/handover-misses-write-made-during-restart.md). So it counts, and [a VM that has left is kept from repeating it](bugs/migrated-source-is-said-to-have-run.md).
 
 ## An undo
 

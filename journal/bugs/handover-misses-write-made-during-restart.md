@@ -8,6 +8,6 @@
 
 **Fix.** The excuse is gone, and every write of the source counts (A7).
 
-**Cost.** The false refusal that the excuse had ended [is back](migrated-source-is-said-to-have-run.md).
+**Cost.** The false refusal that the excuse had ended came back, and [was later ended in another way](migrated-source-is-said-to-have-run.md).
 
 **Test.** The script of this name. In CI, `a_destination_gets_the_disk_only_if_…` in `disk/tests/hosts/written.rs` checks the rule, but without a ring.

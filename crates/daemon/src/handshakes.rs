@@ -285,6 +285,9 @@ impl Handshakes {
         if info.read_only != read_only {
             return Err(io::Error::other("its name has come to mean another kind of export"));
         }
+        if let (Some(disk), Some(token)) = (opened.disk(), opened.access.token()) {
+            self.background.spawn(self.migrations.clone().hold_if_departed(disk, token, device.messenger()));
+        }
         device.messenger().raise_size(info.size_bytes);
         if let (Some(disk), Some(token)) = (opened.disk(), opened.access.token()) {
             let (name, size_bytes, device) = (opened.name.clone(), info.size_bytes, device.messenger());

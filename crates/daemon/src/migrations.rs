@@ -8,7 +8,8 @@ use blockpool_block::{AttachmentChange, DiskId, Migration, Standing, Token, Volu
 use blockpool_cluster::etcd::Etcd;
 use blockpool_cluster::links::HostClient;
 use blockpool_cluster::tls::Credentials;
-use blockpool_disk::{Command, DiskStatus, MarkChange};
+use blockpool_disk::{Command, DiskStatus, Head, MarkChange, Outcome};
+use blockpool_vhost::Messenger;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -51,6 +52,47 @@ impl Migrations {
             if tokio::join!(note_wait, note_run).1 {
                 return Some(());
             }
+        }
+    }
+
+    /// Keeps a new device from repeating the open writes of a VM that has migrated, which would pass for a source that runs.
+    /// They are only left unanswered, so every write that the source's guest learns of still counts (A7).
+    pub fn hold_if_departed(
+        self: Arc<Self>,
+        disk: DiskId,
+        source: Token,
+        device: Messenger,
+    ) -> impl Future<Output = ()> {
+        device.set_may_have_left(true);
+        async move {
+            if let Ok(Some(waiter)) = timeout(ANSWER_WITHIN, self.waiting_destination(disk, source)).await {
+                while device.has_device()
+                    && self.head(disk).await.is_none_or(|head| head.attachments.standing(waiter) == Standing::Incoming)
+                {
+                    sleep(LOOK_EVERY).await;
+                }
+            }
+            device.set_may_have_left(false);
+        }
+    }
+
+    /// The incoming token, if one of its writes waits for this source's handover.
+    async fn waiting_destination(&self, disk: DiskId, source: Token) -> Option<Token> {
+        let head = self.head(disk).await.filter(|head| head.attachments.standing(source) == Standing::Current)?;
+        let incoming = head.attachments.incoming?;
+        if head.migration != Migration::Begun {
+            return (head.migration == Migration::DestinationWaits).then_some(incoming.token);
+        }
+        let destination = self.etcd.host(incoming.host).await.ok()??;
+        let answer = HostClient::connect(destination.address, &self.credentials).await.ok()?.status().await.ok()?;
+        let waits = &answer.host.disks.iter().find(|it| it.id == disk)?.waiting_for_handover;
+        waits.iter().map(|(waiter, _)| *waiter).find(|waiter| *waiter == incoming.token)
+    }
+
+    async fn head(&self, disk: DiskId) -> Option<Head> {
+        match timeout(ANSWER_WITHIN, self.mailbox.command(disk, Command::LookUp)).await {
+            Ok(Some(Ok(Outcome::Found(head, _)))) => Some(head),
+            _ => None,
         }
     }
 

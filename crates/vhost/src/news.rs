@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 pub struct News {
     pub size_bytes: Option<u64>,
     pub serial: Option<String>,
+    pub may_have_left: Option<bool>,
     pub private_mappings: Option<Vec<PrivateMapping>>,
 }
 
@@ -47,6 +48,12 @@ impl Messenger {
 
     pub fn set_serial(&self, serial: String) {
         self.post(|news| news.serial = Some(serial));
+    }
+
+    /// While this holds, a new device whose front end is migrating leaves the requests in its rings. QEMU 10 starts the
+    /// rings of a VM that has left, and ends the log only if that VM runs again.
+    pub fn set_may_have_left(&self, may_have_left: bool) {
+        self.post(|news| news.may_have_left = Some(may_have_left));
     }
 
     pub fn has_device(&self) -> bool {

@@ -79,6 +79,7 @@ impl Notes {
 
     /// Call it before the guest's is changed. QEMU takes one that is ahead for an open request, and refuses one that lags.
     pub fn set_used_index(&self, ring: usize, index: u16) -> io::Result<()> {
+        self.open_log.iter().try_for_each(OpenLog::note_use)?;
         self.file.write_all_at(&index.to_ne_bytes(), 2 * ring as u64)
     }
 
@@ -128,7 +129,7 @@ impl Standby {
         let (log, features) = (orders.value()?, orders.value_at(size_of::<VhostUserLog>())?);
         let probe_page = orders.value_at(size_of::<VhostUserLog>() + size_of::<u64>())?;
         let path = OsStr::from_bytes(&orders.body[size_of::<VhostUserLog>() + 2 * size_of::<u64>()..]);
-        let open_log = orders.files.pop().map(|file| OpenLog { path: path.into(), file: file.into() });
+        let open_log = orders.files.pop().map(|file| OpenLog::new(path.into(), file.into()));
         io::copy(&mut lifeline, &mut io::sink())?;
         let (inbox, is_cancelled) = Default::default();
         let marks = Marks::new(log, log_file, probe_page)?;

@@ -80,6 +80,8 @@ pub struct Device {
     has_complained: bool,
     /// None of its rings has run yet.
     is_new: bool,
+    /// See [`Messenger::set_may_have_left`].
+    may_have_left: bool,
     start_standby: StartStandby,
     /// Without it, all memory is taken to be shared.
     find_private_mappings: Option<FindPrivateMappings>,
@@ -120,6 +122,7 @@ impl Device {
             has_owner: false,
             has_complained: false,
             is_new: true,
+            may_have_left: false,
             start_standby,
             find_private_mappings,
             is_checking_memory: false,
@@ -166,6 +169,7 @@ impl Device {
         if let Some(serial) = news.serial {
             self.disk.serial = serial;
         }
+        self.may_have_left = news.may_have_left.unwrap_or(self.may_have_left);
         if news.size_bytes > self.disk.size_bytes {
             (self.disk.size_bytes, self.has_told_size) = (news.size_bytes, false);
             self.announce_size();
@@ -302,7 +306,10 @@ impl Device {
         index: usize,
         work: impl FnOnce(&mut Ring, &Memory) -> Result<T, Flaw>,
     ) -> io::Result<Option<T>> {
-        let is_wanted = self.stopping.as_ref().is_none_or(|it| it.queue == index && it.waiting > Some(0));
+        let is_wanted = match &self.stopping {
+            Some(stop) => stop.queue == index && stop.waiting > Some(0),
+            None => !(self.may_have_left && self.is_new && self.memory.is_logged),
+        };
         if is_wanted && self.disk.size_bytes.is_some() { self.on_running_ring(index, work) } else { Ok(None) }
     }
 

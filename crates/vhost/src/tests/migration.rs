@@ -148,10 +148,48 @@ fn the_next_device_has_all_pages_sent_again_since_a_standby_may_have_been_killed
 }
 
 #[test]
-fn a_log_counts_as_lost_from_the_end_of_both_processes_until_a_later_one_has_been_read() {
+fn the_requests_of_a_guest_that_may_have_left_wait_until_it_runs_or_is_cleared_or_stopped() {
+    for ending in 0..3 {
+        let (mut migration, device, _) = Migration::begin();
+        drop(device);
+        migration.guest.size_bytes = None;
+        let mut device = migration.guest.connect(false);
+        device.messenger().set_may_have_left(true);
+        device.messenger().raise_size(1 << 20);
+        migration.send_log(&mut device);
+        assert!(take_all(&mut device).is_empty());
+        match ending {
+            0 => migration.guest.send(FrontendReq::SET_FEATURES, &[0], None),
+            1 => device.messenger().set_may_have_left(false),
+            _ => migration.guest.send(FrontendReq::GET_VRING_BASE, &[0], None),
+        }
+        device.attend().unwrap();
+        assert_eq!(take_all(&mut device).len(), 3, "{ending}");
+    }
+}
+
+#[test]
+fn a_log_under_which_no_request_has_ended_is_no_loss() {
     let folder = tempfile::tempdir().unwrap();
     let logs = OpenLogs(folder.path().join("token"));
     let (mut migration, device, _) = Migration::of(Guest { open_logs: Some(logs.clone()), ..Guest::default() });
+    drop(device);
+    drop(migration.take_over());
+    assert!(logs.lost().is_empty() && !logs.has_living());
+
+    let mut device = migration.guest.connect(false);
+    migration.send_log(&mut device);
+    migration.guest.send(FrontendReq::SET_FEATURES, &[0], None);
+    device.attend().unwrap();
+    assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn a_log_counts_as_lost_from_the_end_of_both_processes_until_a_later_one_has_been_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let logs = OpenLogs(folder.path().join("token"));
+    let (mut migration, mut device, open) = Migration::of(Guest { open_logs: Some(logs.clone()), ..Guest::default() });
+    device.end(open[0].tag, true).unwrap();
     drop(device);
     let standby = migration.take_over();
     assert!(logs.lost().is_empty());

@@ -1,0 +1,13 @@
+# sound-migration-is-called-stale
+
+**Found** by a model that tested the latest fixes. No release has it.
+
+**How it showed.** After a vhost-user VM had migrated, the source's daemon was restarted, and then killed with its standby. The handover was refused, as if the destination's memory were stale.
+
+**Cause.** QEMU 10 sends a new log when it connects again for a VM that has left. [Every log that was lost](migration-outruns-killed-standby.md) counted.
+
+**Fix.** A log's file notes when the first request ends under it, before the guest can see that. A log that is lost earlier has nothing to tell, since the destination repeats every request that is still open. The file of an earlier lost log stays, as before.
+
+**Cost.** One truncation for each log.
+
+**Test.** The script of this name, and in CI `a_log_under_which_no_request_has_ended_is_no_loss`.
