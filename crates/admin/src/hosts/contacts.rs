@@ -125,7 +125,6 @@ impl Contacts {
                 return None;
             }
             let answer = self.status_within(SURVEY_TIMEOUT, host.address).await;
-            // To learn that a machine on this network is off also takes seconds.
             if answer.as_ref().is_err_and(|why| why == TIMED_OUT) {
                 self.silent_since.lock().await.insert(host.id, Instant::now());
             }
