@@ -16,6 +16,7 @@ pub(crate) mod release;
 pub(crate) mod reopen;
 pub(crate) mod reset;
 pub(crate) mod resize;
+mod second_look;
 pub(crate) mod show;
 pub(crate) mod snapshots;
 pub(crate) mod switches;

@@ -4,6 +4,7 @@ use crate::attachments::in_use::{ANSWER_TO_START_WITHIN, InUse, User};
 use crate::disks::asking::{LOOK_EVERY, UNREACHABLE_FOR_GOOD, choose_host};
 use crate::disks::heads::Glance;
 use crate::disks::list::{DiskRow, DiskState};
+use crate::disks::second_look::{SecondLook, is_damaged};
 use crate::folders::{Storage, page_cache};
 use crate::hosts::contacts::Scope;
 use crate::hosts::roll_call::RollCall;
@@ -11,7 +12,7 @@ use crate::{Operator, first_failure, some_of};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_block::{BLOCK_BYTES, DiskRecord, Incarnation};
 use blockpool_cluster::etcd::LiveHost;
-use blockpool_disk::{Command, CommandError, Head, Outcome, Prospect, Trouble};
+use blockpool_disk::{Command, CommandError, Head, Prospect, Trouble};
 use blockpool_store::View;
 use bytesize::ByteSize;
 use futures::future::try_join_all;
@@ -144,17 +145,25 @@ impl Operator {
             let has_holder = holders.iter().any(|holder| roll_call.has_answered(*holder));
             say(&format!("{name}: {}", self.witnesses_of_flushes(owner, has_holder).await?));
         }
-        if is_damaged(&prospect)
-            && let Some(second) = self.host_that_disagrees(disk, &host, &prospect).await?
-        {
-            // The owner of a damaged disk still changes its head, as when a peer falls silent.
-            ensure!(
-                self.survey(disk, &host).await?.head.supersedes(prospect.head.epoch),
-                "disk {name} is not reopened, since {} and {second} find different things in its folder; check their \
-                 paths to the array",
-                host.name
-            );
-            return Box::pin(self.plan_reopen(row, roll_call, say)).await;
+        // A holder goes on from its own log, and so gives up nothing that it has failed to read.
+        if is_damaged(&prospect) || !roll_call.has_log(host.member.id, disk.id, newest) {
+            match Box::pin(self.second_look(disk, &host, &prospect, roll_call)).await? {
+                SecondLook::Agrees => {}
+                SecondLook::NoOtherPath if is_damaged(&prospect) => {
+                    say(&format!("{name}: no second host could confirm that by a path of its own to the array"));
+                }
+                SecondLook::NoOtherPath => {}
+                SecondLook::Differs(second) => {
+                    // The owner of a damaged disk still changes its head, as when a peer falls silent.
+                    ensure!(
+                        self.survey(disk, &host).await?.head.supersedes(prospect.head.epoch),
+                        "disk {name} is not reopened, since {} and {second} find different things in its folder; check \
+                         their paths to the array",
+                        host.name
+                    );
+                    return Box::pin(self.plan_reopen(row, roll_call, say)).await;
+                }
+            }
         }
         if self.loses_unchecked(disk, &prospect).await? {
             say(&format!(
@@ -255,27 +264,6 @@ impl Operator {
         }
     }
 
-    async fn survey(&self, disk: &DiskRecord, host: &LiveHost) -> Result<Prospect> {
-        let verdict = self.command_at(Some(host), disk, Command::Survey).await?;
-        match verdict.with_context(|| format!("can't reopen disk {}", disk.name))? {
-            Outcome::Prospect(prospect) => Ok(*prospect),
-            _ => bail!("can't reopen disk {}: {} has answered another question", disk.name, host.name),
-        }
-    }
-
-    /// One host's trouble with the array is no reason to give anything up, so a second host reads the folder too (R28).
-    async fn host_that_disagrees(
-        &self,
-        disk: &DiskRecord,
-        first: &LiveHost,
-        prospect: &Prospect,
-    ) -> Result<Option<String>> {
-        let members = self.contacts.members().await?;
-        let is_other = |(id, live): &(&Incarnation, &LiveHost)| **id != first.member.id && !live.member.leaving;
-        let Some((_, second)) = members.iter().find(is_other) else { return Ok(None) };
-        Ok((self.survey(disk, second).await? != *prospect).then(|| second.name.clone()))
-    }
-
     /// No host looks at a closed disk until it is used, so its head is read here. The array may have gone back, or a power
     /// cut may have come between the disk's opening and its witness. The row then gets the state that this head gives it.
     /// None if the array is silent.
@@ -312,11 +300,6 @@ impl Operator {
 /// The command may be repeated until the disk is attached again.
 fn is_just_reopened(row: &DiskRow) -> bool {
     row.head.as_ref().is_some_and(|head| head.attachments == Default::default() && head.attachments_since > 1)
-}
-
-fn is_damaged(prospect: &Prospect) -> bool {
-    let is_unreadable = prospect.unreadable_blocks > 0 || !prospect.damaged_snapshots.is_empty();
-    prospect.lost.is_some() || prospect.witnessed.is_some() || is_unreadable || prospect.is_salvaged
 }
 
 /// It changes with the set of disks, and with what any of them would lose.

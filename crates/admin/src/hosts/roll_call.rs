@@ -217,7 +217,11 @@ impl RollCall {
     }
 
     pub fn has_answered(&self, host: Incarnation) -> bool {
-        self.0.iter().any(|called| called.status.as_ref().is_ok_and(|status| status.id == host))
+        self.answered().any(|it| it == host)
+    }
+
+    pub fn answered(&self) -> impl Iterator<Item = Incarnation> {
+        self.0.iter().filter_map(|called| Some(called.status.as_ref().ok()?.id))
     }
 
     /// Whether that very daemon has answered that it holds the log of this head.

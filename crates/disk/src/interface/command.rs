@@ -85,6 +85,16 @@ pub struct Prospect {
     /// Some reads keep failing, and were taken for bad sectors. A last batch that has one and was never reported as
     /// durable is given up, also if `lost` is None. So ask again later if the array may only be unwell.
     pub is_salvaged: bool,
+    /// The other hosts whose paths to the array the survey has used (R28).
+    #[serde(default)]
+    pub helpers: Vec<Incarnation>,
+}
+
+impl Prospect {
+    /// Whether both have found the same, by whichever paths.
+    pub fn agrees_with(&self, other: &Prospect) -> bool {
+        Prospect { helpers: other.helpers.clone(), ..self.clone() } == *other
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

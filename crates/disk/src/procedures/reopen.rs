@@ -22,7 +22,7 @@ const RESCUED_WITHIN: Duration = Duration::from_secs(20);
 
 /// Also gives the state that a reopen would go on from, and the files that it would give up.
 pub(crate) async fn survey(disk: &Disk) -> Result<(Prospect, End), CommandError> {
-    let _waiting = disk.wait_for_array(false);
+    let (_waiting, began) = (disk.wait_for_array(false), disk.io.now());
     let entry = read_furthest(disk).await?;
     let mut drained = entry.as_ref().and_then(|entry| entry.drained);
     entry.inspect(|entry| disk.learn(&entry.head));
@@ -59,8 +59,19 @@ pub(crate) async fn survey(disk: &Disk) -> Result<(Prospect, End), CommandError>
         given_up = all_files(&array, disk.id()).await?;
     }
     let (position, origin) = (view.position(), view.description().origin.clone());
+    let helpers = disk.state().helped_at.iter().filter(|(_, at)| **at >= began).map(|(helper, _)| *helper).collect();
     Ok((
-        Prospect { head, witnessed, position, origin, lost, unreadable_blocks, damaged_snapshots, is_salvaged },
+        Prospect {
+            head,
+            witnessed,
+            position,
+            origin,
+            lost,
+            unreadable_blocks,
+            damaged_snapshots,
+            is_salvaged,
+            helpers,
+        },
         End { view, lost, given_up },
     ))
 }
@@ -130,6 +141,8 @@ pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Res
                     keep(disk, &array, all_files(&array, disk.id()).await?).await?;
                     return Ok(log);
                 }
+                // The survey has opened that very position, so one of the two reads was wrong.
+                Err(Error::Damaged(_)) if log.mark == accepted.position => return Err(CommandError::ProspectChanged),
                 Ok(_) | Err(Error::Damaged(_)) => drops_writes = !log.pieces.is_empty(),
                 Err(error) => return Err(error.into()),
             }
@@ -147,7 +160,7 @@ pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Res
     // The holder that has died may have just given a lease.
     disk.io.sleep(2 * LEASE_GIVEN).await;
     let (prospect, End { view, given_up, .. }) = survey(disk).await?;
-    if prospect != *accepted {
+    if !prospect.agrees_with(accepted) {
         return Err(CommandError::ProspectChanged);
     }
     keep(disk, &array, given_up).await?;

@@ -1,7 +1,8 @@
 //! Reopens and reverts on a folder that is damaged.
 
+use crate::faults::io_error;
 use crate::guests::Client;
-use crate::rig::Rig;
+use crate::rig::{Rig, incarnation};
 use blockpool_block::{BLOCK_BYTES, DiskId, FileName, Folder};
 use blockpool_disk::{Command, CommandError, Outcome, Prospect, Trouble};
 use blockpool_store::Change;
@@ -205,4 +206,29 @@ fn what_a_flush_has_confirmed_is_not_lost_without_a_word() {
         }
         assert!(loss_is_reported(&rig, disk, &before));
     }
+}
+
+/// Two surveys that have used the same path are one host's view (R28).
+#[test]
+fn a_survey_names_the_hosts_whose_paths_it_has_used() {
+    let mut rig = Rig::of(2);
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    rig.write(client, 0, 4);
+    rig.command(0, disk, Command::Drain).unwrap();
+    let survey = |rig: &mut Rig| match rig.command(0, disk, Command::Survey) {
+        Ok(Outcome::Prospect(prospect)) => prospect,
+        other => panic!("{other:?}"),
+    };
+    let own = survey(&mut rig);
+    assert_eq!(own.helpers, []);
+    rig.fail(io_error(), |it| it.host == 0);
+    let helped = survey(&mut rig);
+    assert_eq!(helped.helpers, [incarnation(1)]);
+    assert!(helped.agrees_with(&own));
+    rig.mend_array();
+    rig.run(60);
+    survey(&mut rig);
+    rig.run(1);
+    assert_eq!(survey(&mut rig).helpers, []);
 }
