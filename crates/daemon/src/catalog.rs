@@ -24,6 +24,8 @@ use tokio::time::{Instant, sleep, timeout};
 const WAIT_FOR_NEWS: Duration = Duration::from_secs(30);
 /// A disk that takes longer to describe itself may be waiting. Its writer is let in, and waits with its first request.
 const DESCRIBE_WITHIN: Duration = Duration::from_millis(500);
+/// While etcd is silent, each reader's handshake takes this much longer.
+const WITNESS_WITHIN: Duration = Duration::from_secs(1);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A seated reader may wait for hours, and each of its tries costs etcd two requests.
 const SEATED_RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -107,6 +109,29 @@ impl Catalog {
                 return;
             }
         }
+    }
+
+    /// For a reader that this host already lists. A command that has not seen it may be about to end the disk, and a
+    /// new head makes that rename fail (R35). Without etcd the reader is let in all the same.
+    pub async fn forestall_end(&self, disk: DiskId, name: &str) -> Result<(), String> {
+        let forestall = async {
+            while let Ok(Ok(Some(witness))) = timeout(WITNESS_WITHIN, self.etcd.witness(disk)).await {
+                if witness.head.tenure == Tenure::Deleted {
+                    return Err(unknown(name));
+                } else if !witness.may_end {
+                    break;
+                }
+                let renewal = Command::Switch { switches: witness.head.switches, seen: witness.head.epoch.number };
+                match self.mailbox.command(disk, renewal).await {
+                    Some(Ok(_)) => break,
+                    Some(Err(CommandError::Deleted)) => return Err(unknown(name)),
+                    _ => sleep(RETRY_PAUSE).await,
+                }
+            }
+            Ok(())
+        };
+        let doubt = || Err(format!("a command may be about to delete disk {name}; try again"));
+        timeout(WAIT_FOR_NEWS, forestall).await.unwrap_or_else(|_| doubt())
     }
 
     pub fn expect(&self, record: DiskRecord) {

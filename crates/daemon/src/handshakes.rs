@@ -388,6 +388,9 @@ impl Handshakes {
         if let (Some(_), Export::Disk(export)) = (token, &opened.export) {
             self.users.forget_ended_tokens(export.disk, &export.head.attachments);
         }
+        if let (None, Some(disk)) = (token, opened.disk()) {
+            Box::pin(self.catalog.forestall_end(disk, &opened.name)).await?;
+        }
         Ok((info, opened))
     }
 

@@ -13,12 +13,13 @@ use crate::{Operator, Overlays, some_of};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::Array;
 use blockpool_block::{DiskId, DiskRecord, Image, Token, Volume, VolumeId};
-use blockpool_cluster::etcd::{Saver, Versions};
+use blockpool_cluster::etcd::{EtcdError, Saver, Versions};
 use blockpool_cluster::links::Reader;
 use blockpool_disk::{Head, Tenure};
 use blockpool_store::{Content, Description, Purpose, Snapshot};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 use tokio::time::timeout;
 
 /// The operator's word that a command may discard more than it names. It never takes a disk that is in use.
@@ -166,6 +167,7 @@ pub(crate) struct Guard<'a> {
 }
 
 struct Readers {
+    asked_at: Instant,
     connected: Vec<HostsReader>,
     /// Those that only etcd may know of, by their hosts' names.
     noted: BTreeMap<DiskId, String>,
@@ -194,9 +196,24 @@ impl<'a> Guard<'a> {
     }
 
     async fn ask_for_readers(&self) -> Result<Arc<Readers>> {
+        let asked_at = Instant::now();
         let connected = self.operator.lasting_readers(&self.doomed).await?;
         let read = BTreeSet::from_iter(connected.iter().map(|it| it.reader.disk));
-        Ok(Arc::new(Readers { noted: self.operator.noted_readers(&(&self.doomed - &read)).await?, connected }))
+        let noted = self.operator.noted_readers(&(&self.doomed - &read)).await?;
+        Ok(Arc::new(Readers { asked_at, connected, noted }))
+    }
+
+    /// Comes before the last look for readers. The rename that follows may hang for any time, so a reader that this look
+    /// misses must make it fail.
+    pub async fn announce_end(&self, disk: &DiskRecord, heads: &Heads) -> Result<()> {
+        let Some(head) = heads.newest().filter(|_| self.force == Force::No) else { return Ok(()) };
+        match self.operator.etcd.announce_end(disk.id, head).await {
+            // A full etcd must not keep a disk from being deleted.
+            Ok(()) | Err(EtcdError::Full) => {}
+            Err(error) => bail!(error),
+        }
+        let announced_at = Instant::now();
+        self.readers.if_it(|readers| readers.asked_at >= announced_at, self.ask_for_readers()).await.map(drop)
     }
 
     /// The texts end the refusals for a reader that is connected, and for one on a silent host.

@@ -53,7 +53,11 @@ impl Operator {
         guard: &Guard<'_>,
     ) -> Result<()> {
         let may = may_discard(Loss::CopiedDisk { guard, disk, head }).await?;
-        self.end_disk(may, heads, heir, guard.ensure_no_client_reads(disk)).await
+        let last_look = Box::pin(async {
+            Box::pin(guard.announce_end(disk, heads)).await?;
+            guard.ensure_no_client_reads(disk).await
+        });
+        self.end_disk(may, heads, heir, last_look).await
     }
 
     /// Any later write then needs a new attachment, which the head shows.

@@ -312,8 +312,17 @@ impl<T> Default for Recent<T> {
 
 impl<T: Clone> Recent<T> {
     pub async fn or_else<E>(&self, fetch: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+        self.if_it(|_| true, fetch).await
+    }
+
+    /// The same, but it is also fetched again unless it `suffices`.
+    pub async fn if_it<E>(
+        &self,
+        suffices: impl FnOnce(&T) -> bool,
+        fetch: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
         let mut held = self.0.lock().await;
-        match Self::fresh(&held) {
+        match Self::fresh(&held).filter(suffices) {
             Some(value) => Ok(value),
             None => {
                 let value = fetch.await?;

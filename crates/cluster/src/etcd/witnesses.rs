@@ -71,6 +71,15 @@ impl Etcd {
         Ok(self.change_witness(disk, |stored| witness.over(stored)).await?.unwrap_or(witness))
     }
 
+    /// Sets [`Witness::may_end`], unless etcd has a later head. Only for a head that has landed on the array.
+    pub async fn announce_end(&self, disk: DiskId, head: &Head) -> Result<(), EtcdError> {
+        let announce = |stored: Option<&Witness>| {
+            let entry = Witness::new(head.clone(), None).over(stored).or(stored.cloned())?;
+            (entry.head.epoch == head.epoch && !entry.may_end).then_some(Witness { may_end: true, ..entry })
+        };
+        self.change_witness(disk, announce).await.map(drop)
+    }
+
     /// `change` gives the entry that is to replace the stored one, if any.
     async fn change_witness(
         &self,

@@ -13,6 +13,9 @@ pub struct Witness {
     pub drained: Option<Position>,
     #[serde(default, skip_serializing_if = "Readers::is_default")]
     pub readers: Readers,
+    /// A command may be about to rename that head to the disk's last. A new reader changes the head first (R35).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_end: bool,
 }
 
 /// The hosts that may believe the array alone that the disk is still closed (S18).
@@ -71,7 +74,7 @@ impl Readers {
 
 impl Witness {
     pub fn new(head: Head, drained: Option<Position>) -> Witness {
-        Witness { head, drained, readers: Readers::default() }
+        Witness { head, drained, readers: Readers::default(), may_end: false }
     }
 
     /// What a command stores in the place of that entry, if anything. It serves nobody, so it leaves the readers for the
@@ -85,7 +88,7 @@ impl Witness {
             false => stored.readers.clone(),
         };
         let is_further = self.head.epoch == stored.head.epoch && self.drained > stored.drained;
-        (is_later || is_further).then(|| Witness { readers, ..self.clone() })
+        (is_later || is_further).then(|| Witness { readers, may_end: stored.may_end && !is_later, ..self.clone() })
     }
 }
 
