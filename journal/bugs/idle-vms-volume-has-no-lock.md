@@ -6,7 +6,7 @@ Found by a model, as tester plain.
 
 **Cause.** The lock lasted only as long as a connection.
 
-**Fix.** A host also holds it for a noted process that has yet to reconnect, until that or its token ends. Nothing holds it while the daemon itself is down. See [who uses a disk](../who-uses-a-disk.md).
+**Fix.** A host also holds it for a noted process that has yet to reconnect, until that or its token ends. While the daemon itself is down, [another process does](volume-is-unlocked-while-daemon-is-down.md). See [who uses a disk](../who-uses-a-disk.md).
 
 **Test.** [The script](../../crates/lab/tests/regressions/in_use/idle-vms-volume-has-no-lock).
 

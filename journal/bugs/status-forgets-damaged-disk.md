@@ -10,4 +10,4 @@ Found by a model that tested the operator's commands.
 
 **Test.** `crates/lab/tests/regressions/troubles/status-forgets-damaged-disk`, and `a_closed_disk_whose_folder_is_old_is_reported_until_the_right_one_is_back` in `crates/disk/tests`.
 
-**Cost.** A few small requests every 5 s for each such disk. The finding is only in memory, so after a restart of that daemon the next use of the disk must find it again.
+**Cost.** A few small requests every 5 s for each such disk. [A restart](restart-forgets-damaged-disk.md) keeps the finding too.

@@ -2,8 +2,10 @@
 //!
 //! A VM that is started on the volume by mistake would see old data, and its writes would damage the disk.
 
+use super::lock_holder::LockHolder;
 use blockpool_array::{Access, Array, Error};
 use blockpool_block::{Map, Volume, VolumeId};
+use futures::future::join_all;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::sync::watch;
@@ -13,6 +15,8 @@ use tokio::time::timeout;
 const LOCKED_WITHIN: Duration = Duration::from_millis(500);
 /// A lock that could not be taken, or that has gone with its mount, is taken after at most this long.
 const RETRY_EVERY: Duration = Duration::from_secs(5);
+/// A volume that is lost must not keep the earlier locks on all others.
+const TAKEN_OVER_WITHIN: Duration = Duration::from_secs(60);
 
 /// The outcome of the latest attempt to take a lock.
 type Attempt = Option<Result<(), Error>>;
@@ -39,13 +43,14 @@ impl HomeLock {
 #[derive(Clone)]
 pub struct HomeLocks {
     array: Array,
+    holder: LockHolder,
     /// Each has one task, so a volume that hangs holds one thread.
     wanted: Arc<Mutex<Map<VolumeId, watch::Sender<Attempt>>>>,
 }
 
 impl HomeLocks {
-    pub fn new(array: Array) -> HomeLocks {
-        HomeLocks { array, wanted: Arc::default() }
+    pub fn new(array: Array, holder: LockHolder) -> HomeLocks {
+        HomeLocks { array, holder, wanted: Arc::default() }
     }
 
     /// The lock is taken in the background.
@@ -69,6 +74,13 @@ impl HomeLocks {
         Ok(lock)
     }
 
+    /// Lets an earlier daemon's lock holder end, once this daemon has these locks itself.
+    pub async fn take_over(self, volumes: Vec<Volume>) {
+        let take = async |volume: &Volume| _ = self.want(volume).0.wait_for(|it| matches!(it, Some(Ok(())))).await;
+        _ = timeout(TAKEN_OVER_WITHIN, join_all(Vec::from_iter(volumes.iter().map(take)))).await;
+        tokio::task::spawn_blocking(move || self.holder.dismiss_earlier());
+    }
+
     async fn hold(self, volume: Volume, attempts: watch::Sender<Attempt>) {
         let (mut lock, mut locked_in) = (None, None);
         loop {
@@ -76,12 +88,18 @@ impl HomeLocks {
             if locked_in != Some(mount) {
                 let attempt = self.array.lock(&volume, Access::ReadOnly).await;
                 locked_in = attempt.is_ok().then_some(mount);
-                attempts.send_replace(Some(attempt.map(|new| close(std::mem::replace(&mut lock, new)))));
+                let keep = |new: Option<_>| {
+                    let new = new.map(Arc::new);
+                    self.holder.share(volume.id, new.clone());
+                    close(std::mem::replace(&mut lock, new));
+                };
+                attempts.send_replace(Some(attempt.map(keep)));
             }
             _ = timeout(RETRY_EVERY, attempts.closed()).await;
             let mut wanted = self.wanted();
             if attempts.is_closed() {
                 wanted.remove(&volume.id);
+                self.holder.share(volume.id, None);
                 return close(lock);
             }
         }
@@ -93,7 +111,7 @@ impl HomeLocks {
 }
 
 /// Closing a file may wait for the array.
-fn close(lock: Option<blockpool_array::FileLock>) {
+fn close(lock: Option<Arc<blockpool_array::FileLock>>) {
     if let Some(lock) = lock {
         tokio::task::spawn_blocking(|| drop(lock));
     }

@@ -16,6 +16,10 @@ pub async fn look_after(users: Users, home_locks: HomeLocks, etcd: Etcd, host: H
     tokio::spawn(tell_of_readers(users.clone(), etcd.clone(), host));
     // A token that has ended keeps its entry, with no lock.
     let mut locks = Map::default();
+    users.forget_ended();
+    let inherited = users.awaited_homes();
+    locks.extend(inherited.iter().map(|(_, token, home)| (*token, Some(home_locks.want(home)))));
+    tokio::spawn(home_locks.clone().take_over(inherited.into_iter().map(|(.., home)| home).collect()));
     loop {
         users.forget_ended();
         let awaited = users.awaited_homes();

@@ -17,6 +17,7 @@ mod clock;
 mod compute;
 mod config_check;
 mod copies;
+mod damaged_disks;
 mod driver;
 mod errands;
 mod fence_agent;
@@ -32,6 +33,7 @@ mod keeper;
 mod lifecycle;
 mod lingering;
 mod listeners;
+mod lock_holder;
 mod log_limit;
 mod log_writer;
 mod lost_indexes;
@@ -121,6 +123,12 @@ pub fn run_standby() -> anyhow::Result<()> {
     process::prepare_helper(c"blockpool-stand");
     let lifeline = std::os::fd::AsFd::as_fd(&std::io::stdin()).try_clone_to_owned()?;
     blockpool_vhost::stand_by(lifeline.into()).context("standby")
+}
+
+/// Runs the process that keeps plain disks' volumes locked while the daemon of this socket is away.
+pub fn run_lock_holder(nbd_socket: &std::path::Path) -> anyhow::Result<()> {
+    process::prepare_helper(c"blockpool-locks");
+    lock_holder::hold(nbd_socket).context("lock holder")
 }
 
 /// `BLOCKPOOL_LOG` takes a level, or a list such as `info,blockpool_disk=debug`.

@@ -6,6 +6,7 @@ use super::background_io::BackgroundIo;
 use super::catalog::Catalog;
 use super::compute::Compute;
 use super::copies::{self, Tracer};
+use super::damaged_disks::DamagedDisks;
 use super::driver::Driver;
 use super::fence_agent::{self, FenceAgent};
 use super::former_owners::FormerOwners;
@@ -15,6 +16,7 @@ use super::history::History;
 use super::home_locks::HomeLocks;
 use super::lingering::linger;
 use super::listeners::Listeners;
+use super::lock_holder::LockHolder;
 use super::lost_indexes::{self, MendIndex};
 use super::mailbox::{Event, Mailbox};
 use super::metrics::{BackgroundStats, Stranded};
@@ -131,6 +133,8 @@ pub async fn start(
     tokio::spawn(lost_indexes::watch(config.clone(), me, mailbox.clone(), mend_index));
     tokio::spawn(sweeper.run(membership.members()));
     tokio::spawn(progress::tell_etcd(me, etcd.clone(), mailbox.clone()));
+    let damaged_disks = DamagedDisks::beside(&host.nbd_socket, mailbox.clone());
+    tokio::spawn(damaged_disks.clone().keep(etcd.clone()));
     tokio::spawn(copies::follow_visits(etcd.clone(), array.clone()));
     let (notices, managed) = (Notices::new(array.clone(), cluster), config.etcd.managed.clone());
     let tracer = Tracer { notices, name: host.name.clone(), managed, turn: Arc::default() };
@@ -138,7 +142,8 @@ pub async fn start(
     tokio::spawn(image_list::follow(me, etcd.clone(), membership.members(), mailbox.clone()));
     let catalog =
         Catalog::new(etcd.clone(), mailbox.clone(), me.host, matches!(config.array, ArrayConfig::Files { .. }));
-    let home_locks = HomeLocks::new(array.clone());
+    let lock_holder = LockHolder::beside(&host.nbd_socket)?;
+    let home_locks = HomeLocks::new(array.clone(), lock_holder.clone());
     tokio::spawn(idle_users::look_after(users.clone(), home_locks.clone(), etcd.clone(), me.host));
     let history = History::beside(&host.nbd_socket, mailbox.clone());
     tokio::spawn(history.clone().keep());
@@ -184,6 +189,8 @@ pub async fn start(
         presence,
         tracer,
         history,
+        lock_holder,
+        damaged_disks,
         own_revocation: tokio::spawn(revocations.follow()),
         nbd,
         nbd_socket: host.nbd_socket.clone(),
@@ -414,6 +421,8 @@ struct Departure {
     presence: Presence,
     tracer: Tracer,
     history: History,
+    lock_holder: LockHolder,
+    damaged_disks: DamagedDisks,
     own_revocation: JoinHandle<()>,
     nbd: JoinSet<()>,
     nbd_socket: PathBuf,
@@ -440,8 +449,9 @@ impl Departure {
         self.membership.set_leaving();
         let _ = std::fs::remove_file(&self.nbd_socket);
         self.nbd.shutdown().await;
+        self.lock_holder.leave_locks();
         let mark = timeout(VISIT_TIMEOUT, progress::mark_old_folders(&self.array, &self.mailbox));
-        _ = tokio::join!(self.leave(outcome.is_ok()), mark);
+        _ = tokio::join!(timeout(VISIT_TIMEOUT, self.damaged_disks.note()), self.leave(outcome.is_ok()), mark);
         _ = tokio::join!(
             self.membership.leave(),
             self.presence.end(),

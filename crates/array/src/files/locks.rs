@@ -9,6 +9,7 @@ use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use std::fs::File;
 use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
 
 const USES: i64 = 100;
 const FORBIDS: i64 = 200;
@@ -20,7 +21,14 @@ const GROWING: i64 = 300;
 
 /// Keeps QEMU from changing a file, until this and the file are both dropped.
 pub struct FileLock {
-    _file: File,
+    file: File,
+}
+
+/// A process that is given this descriptor shares the lock.
+impl AsFd for FileLock {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
 }
 
 impl FileLock {
@@ -40,7 +48,7 @@ impl FileLock {
             let why = "a running QEMU has it locked; stop the VM or the tool that uses it";
             return Err(io::Error::new(io::ErrorKind::ResourceBusy, why));
         }
-        Ok(FileLock { _file: file.try_clone()? })
+        Ok(FileLock { file: file.try_clone()? })
     }
 }
 

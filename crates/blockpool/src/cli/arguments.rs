@@ -43,6 +43,9 @@ pub enum Command {
     /// Keep a migration's log alive for the daemon that starts this
     #[command(hide = true)]
     Standby,
+    /// Keep volumes locked while the daemon that starts this is away
+    #[command(hide = true)]
+    LockHolder { nbd_socket: PathBuf },
     /// Show hosts, hit rates, dirty data, and whatever needs attention
     ///
     /// Exits with 0 if all is well, 1 for a warning, 2 if some disk can't be used or soon won't be, and 3 if it can't tell.

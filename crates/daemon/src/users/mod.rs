@@ -16,7 +16,7 @@ mod vm_readings;
 pub use notebook::{Note, Route};
 pub use process::{LocalClient, Process};
 
-use blockpool_block::{Attachments, DiskId, Map, Standing, Token, Volume};
+use blockpool_block::{Attachments, DiskId, Map, Standing, Token, Volume, VolumeId};
 use blockpool_cluster::etcd::OldContent;
 use blockpool_cluster::links::{Content, Reader, Reading, TokenUser};
 use blockpool_cluster::pins::is_plain;
@@ -118,6 +118,13 @@ pub fn holders_here(socket: &Path, token: Token) -> io::Result<Vec<i32>> {
     let notes = notebook::read(socket)?.into_iter().filter_map(|(_, note)| note);
     let processes = notes.filter(|note| note.token == Some(token)).filter_map(|note| note.process);
     Ok(processes.filter(|process| !process.has_ended()).map(|process| process.pid).collect())
+}
+
+/// The volumes of the plain disks that such processes write to.
+pub fn homes_written_here(socket: &Path) -> io::Result<Vec<VolumeId>> {
+    let notes = notebook::read(socket)?.into_iter().filter_map(|(_, note)| note);
+    let writers = notes.filter(|note| note.token.is_some() && note.process.is_some_and(|it| !it.has_ended()));
+    Ok(writers.filter_map(|note| Some(note.home?.id)).collect())
 }
 
 /// The token that this machine's clients of the export were given, unless they differ. It too goes by the notes.

@@ -17,6 +17,7 @@ const EXIT_LIMIT: Duration = Duration::from_secs(180);
 const WRITER_EXIT_LIMIT: Duration = Duration::from_secs(5);
 /// As the kernel shows it, cut to 15 bytes.
 const WRITER_NAME: &str = "blockpool-write";
+const LOCK_HOLDER_NAME: &str = "blockpool-locks";
 
 impl Lab {
     /// Of the node's latest process, even if that has ended.
@@ -34,6 +35,9 @@ impl Lab {
         self.signal(node, libc::SIGKILL);
         self.wait_for_exit(node)?;
         self.kill_writers(node)?;
+        for holder in self.daemons(node).iter().flat_map(|daemon| daemon.group_members(LOCK_HOLDER_NAME)) {
+            holder.signal(libc::SIGKILL);
+        }
         boots::power_off(&self.layout, node);
         Ok(())
     }
@@ -205,7 +209,7 @@ impl Lab {
         if daemons.is_empty() {
             return Ok(());
         }
-        daemons.retain(|daemon| !daemon.group_members(WRITER_NAME).is_empty());
+        daemons.retain(|daemon| [WRITER_NAME, LOCK_HOLDER_NAME].iter().any(|it| !daemon.group_members(it).is_empty()));
         json_file::replace(&self.layout.earlier_daemons_file(node), &daemons)
     }
 
