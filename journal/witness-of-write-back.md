@@ -38,7 +38,7 @@ So the replaced content is kept only if the witness before lay at least 256 KiB 
 
 **What is left.**
 
-- A witness shows nothing if the old copy has the same content there. The 64 samples remain for that case, but the same large write may take them all: `trim-erases-witness` is open.
+- A witness shows nothing if the old copy has the same content there. The 64 samples remain for that case. [One long write](bugs/trimmed-file-takes-all-samples.md) no longer takes them all, but many short ones may: `trim-erases-witness` is open.
   Comparing the whole volume whenever a trim has taken the witness would cost that after each `fstrim`, and miss a rewrite of the same content. It was not built.
 - An old copy passes for damage if it lacks several rounds, has a third version in the witness's place, and the guest has just rewritten its other samples.
 - A rollback between a round's look at the witness and its first write is seen only by the samples, if the round writes over that witness.

@@ -318,3 +318,17 @@ fn a_reopen_after_the_head_has_gone_back_keeps_a_living_holders_log() {
     let client = rig.attach(2, disk);
     rig.assert_written(client, 0, 8);
 }
+
+#[test]
+fn a_long_write_that_is_trimmed_again_hides_no_lost_short_one() {
+    let mut scene = Scene::new();
+    scene.rig.write(scene.client, 610, 1);
+    for start in (20_000..24_096).step_by(256) {
+        scene.rig.write(scene.client, start, 256);
+    }
+    assert!(scene.drains());
+    scene.rig.ask(scene.client, Request::Zero { offset: 20_000 * BLOCK_BYTES as u64, length: 16 << 20 });
+    assert!(scene.drains());
+    scene.change_volume(HomeOp::Zero(610..611));
+    assert!(!scene.drains());
+}

@@ -26,6 +26,9 @@ const SAMPLES: usize = 4;
 /// Each round adds up to so many blocks to the checkpoint's samples.
 const NEW_SAMPLES: usize = 16;
 
+/// Up to so many of them are each from another run of blocks. The guest may trim a long run, or have only rewritten it.
+const SAMPLED_RUNS: usize = 8;
+
 /// Each takes memory while it waits for its turn.
 const OPS_AT_ONCE: usize = 512;
 
@@ -109,6 +112,7 @@ async fn write_round<I: Io>(
         volume,
         samples: Vec::new(),
         spread: Vec::new(),
+        runs: Vec::new(),
         listed: Samples { may_be_old: false, ..samples_of(view) },
         kept: Set::default(),
         failure: None,
@@ -162,7 +166,7 @@ async fn write_round<I: Io>(
     compare(files, volume, &[earlier.as_slice(), &round.samples].concat()).await?;
 
     let mut samples = round.listed;
-    samples.add(round.spread);
+    samples.add(with_each_run(round.spread, &round.runs));
     // It stays at a bad block until that is written again, and the next drain says what is wrong there.
     _ = compare_part(files, view, volume, &mut samples.uncompared_from).await;
 
@@ -223,6 +227,8 @@ struct Round<'a, I> {
     samples: Vec<Extent>,
     /// Some of the blocks that it has written, chosen by a hash of the address.
     spread: Vec<BlockAddr>,
+    /// The last run of blocks that it has written, and before it some of the others, chosen by a hash of their starts.
+    runs: Vec<BlockRange>,
     /// The samples of earlier rounds that it has not written over, and the witnesses as they are now.
     listed: Samples,
     /// Segments with a live block that has failed (D1), and why the last one did.
@@ -250,6 +256,7 @@ impl<I: Io> Round<'_, I> {
                         extent.content = Content::at_home(block.fingerprint());
                         push_write(&mut ops, address, block);
                         self.spread.push(address);
+                        add_to_runs(&mut self.runs, address);
                         self.listed.addresses.retain(|older| *older != address);
                         if self.samples.is_empty() {
                             self.samples.push(extent.clone());
@@ -327,6 +334,29 @@ impl<I: Io> Round<'_, I> {
         let searches = Vec::from_iter(zeroed.iter().take(ZEROED_SAMPLES).map(|extent| search(extent.range.clone())));
         side_by_side(searches).await.into_iter().flatten().collect()
     }
+}
+
+fn add_to_runs(runs: &mut Vec<BlockRange>, address: BlockAddr) {
+    match runs.last_mut() {
+        Some(last) if last.end == address => last.end += 1,
+        _ => {
+            runs.sort_by_key(|run| mix(run.start));
+            runs.truncate(SAMPLED_RUNS - 1);
+            runs.push(address..address + 1);
+        }
+    }
+}
+
+/// Gives each of these runs that has no sample one, in the place of the last sample that its own run can spare.
+fn with_each_run(mut spread: Vec<BlockAddr>, runs: &[BlockRange]) -> Vec<BlockAddr> {
+    for run in runs {
+        let count_in = |run: &BlockRange| spread.iter().filter(|address| run.contains(address)).count();
+        let is_spare = |address: &BlockAddr| runs.iter().any(|run| run.contains(address) && count_in(run) > 1);
+        if let (0, Some(spare)) = (count_in(run), spread.iter().rposition(is_spare)) {
+            spread[spare] = run.start;
+        }
+    }
+    spread
 }
 
 /// One of each write, since a volume that goes back meanwhile may lose any of them (D13).
