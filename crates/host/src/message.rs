@@ -58,6 +58,7 @@ fn level_of(message: &blockpool_disk::Message) -> u32 {
         {
             Release::FIRST_LEVEL + 1
         }
+        Log::Urgency(_) => Release::FIRST_LEVEL + 1,
         Log::Append(..)
         | Log::Mark { .. }
         | Log::Held(..)

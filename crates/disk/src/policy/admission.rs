@@ -1,6 +1,9 @@
 //! Slows writers down as buffers fill: gradually, the heavy ones only, and each of them equally.
+//!
+//! But guests that are starting pool their shares in a [`Line`]. The later one has come, the sooner it is slowed.
 
 use super::memory::Memory;
+use super::starters::Line;
 use crate::interface::status::Throttled;
 use blockpool_block::{DiskId, TICK, Time};
 use std::collections::BTreeSet;
@@ -20,6 +23,17 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 /// A batch shows its pace only as it ends. Until then, each op that the pacer allows is taken to be a quarter full.
 const LEAST_BYTES_PER_OP: f64 = 16.0 * 1024.0;
 const LEAST_BYTES_PER_SECOND: f64 = 16.0 * 1024.0;
+/// A guest is starting for this long after it has connected, or until it has written one part in so many of the buffers.
+const STARTING_FOR: Duration = Duration::from_secs(300);
+const STARTING_SHARE: usize = 4;
+/// The first in the line is slowed only from here on, which leaves room to write on until a batch ends,
+const START_FOR_FIRST: f64 = 0.85;
+/// and one that came this much later from `START` on.
+const LINE_SPAN: Duration = Duration::from_secs(6);
+/// Once the buffers are fuller than that by this share, the guest yields to those before it.
+const YIELDS_BEYOND: f64 = 0.05;
+/// It then gets one part in so many of an equal share, and is light only with that part of a light writer's log.
+const YIELDING_SHARE: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Admission {
@@ -31,6 +45,7 @@ pub(crate) struct Admission {
     /// The disks that have written, and those that were slowed.
     writers: Census,
     slowed: Census,
+    pub line: Line,
 }
 
 /// Counts the disks that were seen in the last second or two.
@@ -63,6 +78,8 @@ pub(crate) struct Writer {
     pub log_bytes: usize,
     /// What the fullest of its peers has left, for all its owners.
     pub peer_room_bytes: usize,
+    /// When its oldest write came.
+    pub waits_since: Time,
 }
 
 /// One disk's standing with its host's [`Admission`].
@@ -70,14 +87,29 @@ pub(crate) struct Writer {
 pub(crate) struct Allowance {
     paused_until: Time,
     seconds_per_byte: f64,
+    /// When its guest connected, and what that has written since.
+    came: Option<Time>,
+    spent_bytes: usize,
 }
 
 impl Allowance {
+    /// A guest has connected. It is the last in the line, whatever its place was.
+    pub fn begin(&mut self, now: Time) {
+        (self.came, self.spent_bytes) = (Some(now), 0);
+    }
+
+    /// When its guest came, if that is starting. The log counts too, or one that keeps moving could make it grow.
+    pub fn starts_since(&self, now: Time, memory: &Memory, log_bytes: usize) -> Option<Time> {
+        let is_small = self.spent_bytes.max(log_bytes) < memory.own_limit_bytes / STARTING_SHARE;
+        self.came.filter(|came| is_small && now.since(*came) < STARTING_FOR)
+    }
+
     pub fn paused_until(&self) -> Time {
         self.paused_until
     }
 
     pub fn spend(&mut self, now: Time, bytes: usize) {
+        self.spent_bytes = self.spent_bytes.saturating_add(bytes);
         if self.seconds_per_byte > 0.0 {
             let pause =
                 Duration::from_secs_f64((self.seconds_per_byte * bytes as f64).min(LONGEST_PAUSE.as_secs_f64()));
@@ -101,6 +133,11 @@ impl Admission {
         if memory.is_pressed() { self.writers.count() } else { self.slowed.count() }
     }
 
+    /// The line's part of the writers that are slowed.
+    pub fn part_in_line(&self) -> f64 {
+        self.line.guests() as f64 / self.slowed.count().max(1) as f64
+    }
+
     /// Whether a log of this size should be written now, so that its writer needn't be slowed later.
     pub fn wants_logged(&self, memory: &Memory, log_bytes: impl Fn() -> usize) -> bool {
         memory.is_pressed() && log_bytes() * self.writers.count() >= memory.own.bytes()
@@ -122,6 +159,7 @@ impl Admission {
         }
         self.writers.tick();
         self.slowed.tick();
+        self.line.tick();
     }
 
     /// Whether the disk may number one more piece now.
@@ -129,7 +167,7 @@ impl Admission {
         &mut self,
         now: Time,
         memory: &Memory,
-        Writer { disk, log_bytes, peer_room_bytes }: Writer,
+        Writer { disk, log_bytes, peer_room_bytes, waits_since }: Writer,
         allowance: &mut Allowance,
     ) -> Result<(), Throttled> {
         let share = |bytes: usize| bytes as f64 / memory.own_limit_bytes as f64;
@@ -147,25 +185,49 @@ impl Admission {
         if fullness <= START {
             return Ok(());
         }
+        let came = allowance.starts_since(now, memory, log_bytes);
+        let slowed_from = came.map_or(START, |came| {
+            let later_by = came.since(self.line.first().map_or(came, |first| first.min(came)));
+            START_FOR_FIRST - (START_FOR_FIRST - START) * later_by.div_duration_f64(LINE_SPAN)
+        });
+        // Yielding adds no more than a pause or two to any write.
+        let yields = came.is_some() && fullness >= slowed_from + YIELDS_BEYOND;
+        let yields = yields && now.since(waits_since) <= LONGEST_PAUSE;
+        let shares = if yields { YIELDING_SHARE } else { 1 };
         // A light writer takes at most half of the room that is left, since its files may hang.
         let leaves_room = share(log_bytes) < 1.0 - of_limit && log_bytes < room_bytes;
-        if log_bytes * 2 * self.writers.count() < held_bytes && leaves_room {
+        let is_light = |times: usize| log_bytes * times * 2 * self.writers.count() < held_bytes && leaves_room;
+        if is_light(if fullness < STOP { shares } else { 1 }) {
             return Ok(());
         }
         self.slowed.seen.insert(disk);
+        match came {
+            Some(came) => self.line.join(disk, came),
+            None => self.line.leave(disk),
+        }
         if fullness >= STOP {
             let is_peer_full = of_limit < STOP && room_bytes == peer_room_bytes;
             return Err(if is_peer_full { Throttled::PeerFull } else { Throttled::BuffersFull });
         }
+        if fullness < slowed_from {
+            return Ok(());
+        }
         if now < allowance.paused_until {
             return Err(Throttled::HeavyWriter);
         }
-        let ratio = (STOP - fullness) / (fullness - START);
+        let ratio = match (STOP - fullness) / (fullness - START) {
+            // A guest that is slowed only to yield doesn't feel the buffers' end.
+            _ if is_light(1) => 1.0,
+            ratio if came.is_some() => ratio.min(1.0),
+            // The line keeps the buffers fuller, which must cost the other writers nothing.
+            ratio if self.line.guests() > 0 && fullness < START_FOR_FIRST => ratio.max(1.0),
+            ratio => ratio,
+        };
         // What is logged of other disks' inherited logs makes no room for this writer.
         let part = log_bytes.max(memory.own.bytes()) as f64 / held_bytes as f64;
         // Past halfway the curve is flatter, so that the buffers take up a dip in logging and the writers don't.
         let bytes_per_second = self.bytes_per_second() * part.min(1.0) * ratio.max(ratio.cbrt());
-        allowance.seconds_per_byte = self.slowed.count() as f64 / bytes_per_second;
+        allowance.seconds_per_byte = (shares * self.slowed.count()) as f64 / bytes_per_second;
         Ok(())
     }
 }

@@ -10,4 +10,5 @@ pub(crate) mod memory;
 pub(crate) mod pacer;
 pub(crate) mod paths;
 pub(crate) mod peers;
+pub(crate) mod starters;
 pub(crate) mod turns;

@@ -9,8 +9,10 @@
 //!
 //! The idle latency is only an estimate, and a busy network's delay passes for a queue. So a host whose batch is due has
 //! a [`Floor`]. On a full array that adds little, and a host whose batch is late or awaited has a fixed share.
+//! All of these are weighted by the host's [`Urgency`] while guests that are starting wait for room.
 
 use super::floor::{Floor, Pace};
+use super::starters::{Claim, Urgency};
 use super::turns::{Ticket, Turns, Work};
 use crate::interface::message::FloorNews;
 use blockpool_block::{IdleLatency, Incarnation, Time};
@@ -73,6 +75,7 @@ const HUNG_AT_THE_LATEST: Duration = Duration::from_secs(1);
 pub(crate) struct Pacer {
     pub idle: IdleLatency,
     floor: Floor,
+    pub urgency: Urgency,
     pub hosts: usize,
     /// How many disks are being written while the buffers fill.
     pub writers: usize,
@@ -105,6 +108,7 @@ impl Pacer {
         Pacer {
             idle,
             floor: Floor::default(),
+            urgency: Urgency::default(),
             hosts,
             writers,
             waiters,
@@ -136,7 +140,7 @@ impl Pacer {
         let is_due = self.oldest_batch(now) >= Some(due_after);
         let ops = if is_due { unlogged_bytes / OP_BYTES + OPS_AROUND_BATCH * self.batches.len() } else { 0 };
         let pace = Pace {
-            needed_ops_per_second: ops as f64 / CATCH_UP.as_secs_f64(),
+            needed_ops_per_second: self.urgency.shares() * ops as f64 / CATCH_UP.as_secs_f64(),
             mean_seconds: self.mean_seconds,
             idle_seconds: self.idle.seconds(),
             window: self.window_without_floor(now),
@@ -149,6 +153,12 @@ impl Pacer {
         if self.floor.window() > 0.0 {
             self.next_send = self.next_send.min(self.end_of_gap(now));
         }
+    }
+
+    /// With the time at which the first guest in this host's line came, and that line's part of the slowed writers.
+    pub fn review_urgency(&mut self, now: Time, first_came: Option<Time>, part: f64) {
+        let oldest_batchs_age = self.oldest_batch(now).unwrap_or_default();
+        self.urgency.tick(first_came.map(|came| Claim { first_guests_age: now.since(came), oldest_batchs_age, part }));
     }
 
     fn oldest_batch(&self, now: Time) -> Option<Duration> {
@@ -198,7 +208,7 @@ impl Pacer {
         // Where buffers fill, hosts are late in turns, and one that took more would only make the others late.
         let late_share = if self.writers > 0 { 1.0 } else { f64::from(self.others_late_share()) };
         let late_hosts = 1.0 + (self.sharing_hosts() - 1.0) * late_share;
-        let if_late = if self.is_late(now) { LATE_CLUSTER_WINDOW / late_hosts } else { 0.0 };
+        let if_late = if self.is_late(now) { self.urgency.shares() * LATE_CLUSTER_WINDOW / late_hosts } else { 0.0 };
         self.window.max(self.least_window()).max(if_late.min(CLUSTER_WINDOW))
     }
 
@@ -292,7 +302,7 @@ impl Pacer {
         let writers = (self.writers * FIRST_WRITERS.0).min(self.writers + FIRST_WRITERS.1) as f64;
         let writers = writers.clamp(if self.is_urgent(now) { URGENT_WRITERS } else { 1.0 }, MOST_WRITERS);
         let (window, ops_per_second) = (self.window(now), self.ops_per_second(now));
-        let seconds_per_op = writers / ops_per_second;
+        let seconds_per_op = self.urgency.shares() * writers / ops_per_second;
         let least_queue = if self.writers > 0 { LEAST_QUEUE_SECONDS * seconds_per_op.powf(0.1) } else { 0.0 };
         let target_seconds = 1.05 * idle_seconds + (QUEUE_SECONDS * seconds_per_op.sqrt()).max(least_queue);
         let error = (target_seconds / seconds).ln().clamp(-GREATEST_ERROR, GREATEST_ERROR);

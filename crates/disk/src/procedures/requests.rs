@@ -49,6 +49,7 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, export: Export) {
         let standing = attachment.map_or(Standing::Revoked, |attachment| attachments.standing(attachment.token));
         if standing == Standing::Current && !had_writer {
             state.boot = Boot::Begun { at: disk.io.now(), epoch: head.epoch };
+            state.allowance.begin(disk.io.now());
         }
         let access = token.map_or(Access::ReadOnly, |token| Access::Token(token, standing));
         let snapshot = snapshot

@@ -6,14 +6,14 @@ use super::stored::is_at_hand;
 use crate::interface::cause::Cause;
 use crate::interface::client::{ConnectionId, Reply, RequestId};
 use crate::interface::status::Throttled;
-use crate::policy::admission::Writer;
+use crate::policy::admission::{Allowance, Writer};
 use crate::state::connection::Connection;
 use crate::state::disk::{Disk, State};
 use crate::state::link::Link;
 use crate::state::log::Piece;
 use crate::state::owner::{Base, Owner};
 use crate::state::stream::Pending;
-use blockpool_block::{Block, BlockAddr, Standing};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, Standing};
 use blockpool_store::Epoch;
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ use std::time::Duration;
 const LOOK_AHEAD: usize = 64;
 /// A write that the next will probably complete sends for its last block only after this long.
 const WAIT_FOR_SEQUEL: Duration = Duration::from_millis(2);
+/// Each batch costs a few ops of its own, so a late cut is ended only once it has this part of a full one.
+const LATE_CUT_SHARE: usize = 5;
 
 pub(crate) fn number(disk: &Disk, state: &mut State) {
     let Some(has_peers) = state.serving().map(|owner| owner.head.peers().len() >= disk.config.replicas) else { return };
@@ -31,7 +33,7 @@ pub(crate) fn number(disk: &Disk, state: &mut State) {
         return;
     }
     let repeats = if has_peers { state.take_repeats(disk) } else { Vec::new() };
-    let State { owner: Some(owner), connections, .. } = state else { return };
+    let State { owner: Some(owner), connections, allowance, .. } = state else { return };
     // They were admitted once.
     repeats.into_iter().for_each(|pending| owner.stream.number(disk, pending));
     let was_throttled = owner.throttled.take().is_some();
@@ -42,8 +44,8 @@ pub(crate) fn number(disk: &Disk, state: &mut State) {
         let waiting = connections.iter_mut().filter_map(|(id, it)| Some((it.oldest_serial()?, *id, it)));
         let next = waiting.filter(|(serial, _, it)| *serial > passed_over && may_write(it)).min_by_key(|it| it.0);
         let Some((serial, id, connection)) = next else { break };
-        if let Err(why) = admit(disk, owner, connection) {
-            return throttle(disk, owner, why, was_throttled);
+        if let Err(why) = admit(disk, owner, allowance, connection) {
+            return throttle(disk, owner, allowance, why, was_throttled);
         }
         let pending = gather(disk, owner, id, connection);
         if !pending.piece.entries().is_empty() {
@@ -51,7 +53,8 @@ pub(crate) fn number(disk: &Disk, state: &mut State) {
                 disk.note_wait(Cause::Throttling, 0);
             }
             disk.io.stats().blocks_written += pending.piece.entries().len() as u64;
-            owner.allowance.spend(disk.io.now(), pending.piece.bytes());
+            allowance.spend(disk.io.now(), pending.piece.bytes());
+            end_late_cut(disk, owner, allowance);
             owner.stream.number(disk, pending);
         } else {
             passed_over = serial;
@@ -75,7 +78,7 @@ fn may_write(connection: &Connection) -> bool {
     connection.is(Standing::Current) && connection.may_be_served()
 }
 
-fn admit(disk: &Disk, owner: &mut Owner, connection: &Connection) -> Result<(), Throttled> {
+fn admit(disk: &Disk, owner: &Owner, allowance: &mut Allowance, connection: &Connection) -> Result<(), Throttled> {
     let peers = owner.head.peers();
     if peers.len() < disk.config.replicas {
         return Err(Throttled::NoPeers);
@@ -91,16 +94,30 @@ fn admit(disk: &Disk, owner: &mut Owner, connection: &Connection) -> Result<(), 
         return Err(Throttled::BuffersFull);
     }
     let peer_room_bytes = peers.iter().map(|peer| disk.link(*peer).room_bytes()).min().unwrap_or(usize::MAX);
-    let writer = Writer { disk: disk.id(), log_bytes, peer_room_bytes };
-    disk.admission.borrow_mut().admit(disk.io.now(), &disk.memory, writer, &mut owner.allowance)
+    let waits_since = connection.writes.front().map_or(disk.io.now(), |write| write.arrived);
+    let writer = Writer { disk: disk.id(), log_bytes, peer_room_bytes, waits_since };
+    disk.admission.borrow_mut().admit(disk.io.now(), &disk.memory, writer, allowance)
 }
 
-fn throttle(disk: &Disk, owner: &mut Owner, why: Throttled, was_throttled: bool) {
+/// Batches go by their oldest write. A starting guest writes little while it yields and much once it is first, and in one
+/// cut all of that would overtake older writes of other disks.
+fn end_late_cut(disk: &Disk, owner: &mut Owner, allowance: &Allowance) {
+    let (now, least_writes) = (disk.io.now(), disk.memory.cut_writes / LATE_CUT_SHARE);
+    let Some(cut) = owner.log.open_cut().filter(|cut| now.since(cut.since) > disk.config.log_interval) else { return };
+    if cut.bytes() >= least_writes * BLOCK_BYTES
+        && disk.memory.is_pressed()
+        && allowance.starts_since(now, &disk.memory, 0).is_some()
+    {
+        owner.stream.end_cut(disk, least_writes);
+    }
+}
+
+fn throttle(disk: &Disk, owner: &mut Owner, allowance: &Allowance, why: Throttled, was_throttled: bool) {
     owner.throttled = Some(why);
     let agenda = &mut *disk.agenda.borrow_mut();
     agenda.throttled.insert(disk.id());
     if why == Throttled::HeavyWriter {
-        agenda.paused.insert((owner.allowance.paused_until(), disk.id()));
+        agenda.paused.insert((allowance.paused_until(), disk.id()));
     }
     // Credit also runs out for a round trip, when the peer has room.
     let lacks_room = why != Throttled::PeerFull || was_throttled && owner.stream.is_idle();

@@ -200,6 +200,10 @@ impl Log {
         self.cuts.front()
     }
 
+    pub fn open_cut(&self) -> Option<&Cut> {
+        self.cuts.back().filter(|cut| !cut.is_closed)
+    }
+
     /// Oldest first.
     pub fn closed_cuts(&self) -> impl Iterator<Item = &Cut> {
         self.cuts.iter().filter(|cut| cut.is_closed)

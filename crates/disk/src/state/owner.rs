@@ -8,7 +8,6 @@ use super::stream::{Pending, Stream};
 use crate::interface::client::{ConnectionId, RequestId};
 use crate::interface::head::Head;
 use crate::interface::status::Throttled;
-use crate::policy::admission::Allowance;
 use crate::policy::forecast::Forecast;
 use crate::policy::memory::Charge;
 use crate::runtime::io::Task;
@@ -63,7 +62,6 @@ pub(crate) struct Owner {
     pub forecast: Forecast,
     /// Newest first.
     pub reads_ahead: VecDeque<Task>,
-    pub allowance: Allowance,
     pub throttled: Option<Throttled>,
     /// Empty until its rename has landed.
     pub tasks: Vec<Task>,
@@ -129,7 +127,6 @@ impl Owner {
             question: None,
             forecast: Forecast::default(),
             reads_ahead: VecDeque::new(),
-            allowance: Allowance::default(),
             throttled: None,
             tasks: Vec::new(),
         }

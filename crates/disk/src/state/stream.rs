@@ -165,6 +165,13 @@ impl Stream {
         !self.is_alone && self.followers.iter().all(|follower| follower.has_mark(position))
     }
 
+    /// The next piece begins a cut, unless one has begun within so many writes.
+    pub fn end_cut(&mut self, shared: &Shared, least_writes: usize) {
+        if self.cut_writes >= least_writes {
+            self.cut_writes = shared.memory.cut_writes;
+        }
+    }
+
     /// The piece must not be empty. From now on it is never withdrawn.
     pub fn number(&mut self, shared: &Shared, mut pending: Pending) {
         let writes = pending.piece.entries().len();

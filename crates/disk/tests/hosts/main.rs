@@ -32,6 +32,7 @@ mod saves;
 mod shares;
 mod shutdown;
 mod snapshots;
+mod starters;
 mod succession;
 mod troubles;
 mod upkeep;
