@@ -6,8 +6,10 @@
 
 **Cause.** QEMU 10 sends a new log when it connects again for a VM that has left. [Every log that was lost](migration-outruns-killed-standby.md) counted.
 
-**Fix.** A log's file notes when the first request ends under it, before the guest can see that. A log that is lost earlier has nothing to tell, since the destination repeats every request that is still open. The file of an earlier lost log stays, as before.
+**Fix.** The file of a new device's log notes when the first request ends under it, before the guest can see that. A log that is lost earlier has nothing to tell, since the destination repeats every request that is still open. The file of an earlier lost log stays, as before.
+
+A first try excused every device's unused log. An idle guest's migration was then no longer cancelled, which `libvirt/migration-is-cancelled-after-killed-standby` requires.
 
 **Cost.** One truncation for each log.
 
-**Test.** The script of this name, and in CI `a_log_under_which_no_request_has_ended_is_no_loss`.
+**Test.** The script of this name, and in CI `a_new_devices_log_is_no_loss_…`.

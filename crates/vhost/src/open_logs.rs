@@ -3,8 +3,8 @@
 //! The device and its standby both hold the file's lock. If both are killed, QEMU throws the log away and migrates on.
 //! The file is then left without a lock, and that migration must not be handed over.
 //!
-//! The file has one byte until a request ends. A log that is lost before that had nothing to tell, as when QEMU 10 has
-//! connected again for a VM that has already left.
+//! A new device's file has one byte until a request ends. A log that is lost before that had nothing to tell, as when
+//! QEMU 10 has connected again for a VM that has already left.
 
 use std::fs::{self, File};
 use std::io::{self, Write};

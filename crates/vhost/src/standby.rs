@@ -79,8 +79,13 @@ impl Notes {
 
     /// Call it before the guest's is changed. QEMU takes one that is ahead for an open request, and refuses one that lags.
     pub fn set_used_index(&self, ring: usize, index: u16) -> io::Result<()> {
-        self.open_log.iter().try_for_each(OpenLog::note_use)?;
+        self.note_use()?;
         self.file.write_all_at(&index.to_ne_bytes(), 2 * ring as u64)
+    }
+
+    /// From now on, the log's loss counts.
+    pub fn note_use(&self) -> io::Result<()> {
+        self.open_log.iter().try_for_each(OpenLog::note_use)
     }
 
     /// The message to which the device owes an answer.

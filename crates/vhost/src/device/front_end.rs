@@ -140,6 +140,9 @@ impl Device {
             )
         };
         let log = Log::new(log, file, standby)?;
+        if !self.is_new {
+            log.standby.note_use()?;
+        }
         self.reply(FrontendReq::SET_LOG_BASE, &[0; 8])?;
         self.drop_log()?;
         self.memory.log = Some(log);

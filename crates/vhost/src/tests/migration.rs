@@ -169,13 +169,19 @@ fn the_requests_of_a_guest_that_may_have_left_wait_until_it_runs_or_is_cleared_o
 }
 
 #[test]
-fn a_log_under_which_no_request_has_ended_is_no_loss() {
+fn a_new_devices_log_is_no_loss_until_a_request_has_ended() {
     let folder = tempfile::tempdir().unwrap();
     let logs = OpenLogs(folder.path().join("token"));
-    let (mut migration, device, _) = Migration::of(Guest { open_logs: Some(logs.clone()), ..Guest::default() });
-    drop(device);
-    drop(migration.take_over());
-    assert!(logs.lost().is_empty() && !logs.has_living());
+    let (mut migration, ..) = Migration::begin();
+    migration.guest.open_logs = Some(logs.clone());
+    for ended in 0..2 {
+        let mut device = migration.guest.connect(false);
+        migration.send_log(&mut device);
+        take_all(&mut device)[..ended].iter().for_each(|request| device.end(request.tag, true).unwrap());
+        drop(device);
+        drop(migration.take_over());
+        assert_eq!((logs.lost().len(), logs.has_living()), (ended, false));
+    }
 
     let mut device = migration.guest.connect(false);
     migration.send_log(&mut device);
@@ -188,8 +194,7 @@ fn a_log_under_which_no_request_has_ended_is_no_loss() {
 fn a_log_counts_as_lost_from_the_end_of_both_processes_until_a_later_one_has_been_read() {
     let folder = tempfile::tempdir().unwrap();
     let logs = OpenLogs(folder.path().join("token"));
-    let (mut migration, mut device, open) = Migration::of(Guest { open_logs: Some(logs.clone()), ..Guest::default() });
-    device.end(open[0].tag, true).unwrap();
+    let (mut migration, device, _) = Migration::of(Guest { open_logs: Some(logs.clone()), ..Guest::default() });
     drop(device);
     let standby = migration.take_over();
     assert!(logs.lost().is_empty());
