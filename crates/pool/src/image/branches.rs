@@ -58,7 +58,9 @@ impl Branches {
     fn answer(&mut self, services: &mut Services) {
         while let Some((page, _)) = self.index.poll_finished() {
             let (image, askers) = self.open.remove(&branch_of(page)).expect("each request has one result");
-            let blocks = branch(&image, page.number, |fingerprint| self.store.peek(fingerprint));
+            // All of it counts as used, or the blocks that no page has needed yet would be evicted and read again.
+            let user = services.io.next_id();
+            let blocks = branch(&image, page.number, |fingerprint| self.store.get_for_search(fingerprint, user));
             let answer = Message::Branch { image, page: page.number, blocks };
             askers.into_iter().for_each(|host| services.io.send(host, answer.clone()));
         }
