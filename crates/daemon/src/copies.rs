@@ -1,12 +1,10 @@
 //! Keeps a host from taking a copy of the array for the array (R19).
 
-use blockpool_array::notices::Notices;
 use blockpool_array::{Array, Others, Quorum, Sighting};
 use blockpool_block::{Incarnation, Sight, VisitId};
 use blockpool_cluster::etcd::{Etcd, HostEntry, LiveHost, Roster};
 use blockpool_cluster::links::HostClient;
 use blockpool_cluster::tls::Credentials;
-use blockpool_config::Managed;
 use futures::stream::{FuturesUnordered, StreamExt};
 use rand::seq::SliceRandom;
 use std::collections::HashSet;
@@ -21,10 +19,6 @@ const ASKED_AT_ONCE: usize = 16;
 /// A host must read its array also while other hosts are silent.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const READ_LATEST_VISIT_EVERY: Duration = Duration::from_secs(10);
-/// Each costs the array about four ops.
-const LEAVE_TRACE_EVERY: Duration = Duration::from_secs(60);
-/// An array that is full or silent is no reason not to start, or not to end.
-const TRACE_WITHIN: Duration = Duration::from_secs(2);
 
 /// Asks the other hosts whether they see a trial file.
 #[derive(Clone)]
@@ -147,48 +141,6 @@ pub async fn follow_visits(etcd: Etcd, array: Array) {
         sleep(READ_LATEST_VISIT_EVERY).await;
         if let Ok(Some(latest)) = etcd.latest_visit().await {
             array.require_visit(latest).await;
-        }
-    }
-}
-
-/// Leaves a notice on the array, and its name on the host's own disk. With that `blockpool recover` knows an older copy
-/// even without etcd.
-#[derive(Clone)]
-pub struct Tracer {
-    pub notices: Notices,
-    pub name: String,
-    pub managed: Option<Managed>,
-    /// With the last trace of this run.
-    pub turn: Arc<tokio::sync::Mutex<Option<u64>>>,
-}
-
-impl Tracer {
-    pub async fn run(self) {
-        loop {
-            self.leave_trace().await;
-            sleep(LEAVE_TRACE_EVERY).await;
-        }
-    }
-
-    pub async fn leave_last_trace(&self) {
-        _ = timeout(TRACE_WITHIN, self.leave_trace()).await;
-    }
-
-    async fn leave_trace(&self) {
-        let Some(managed) = self.managed.clone() else { return };
-        let mut last = self.turn.lock().await;
-        let leave = async {
-            if let Some(last) = *last {
-                // A new trace would make an older copy pass for the array.
-                anyhow::ensure!(self.notices.has_trace(last).await?, "the array has gone back");
-            }
-            let trace = self.notices.leave_trace(&self.name).await?;
-            tokio::task::spawn_blocking(move || managed.set_trace(trace)).await??;
-            *last = Some(trace);
-            anyhow::Ok(self.notices.remove_earlier_traces(&self.name, trace).await?)
-        };
-        if let Err(error) = leave.await {
-            tracing::debug!(%error, "can't leave a trace on the array");
         }
     }
 }

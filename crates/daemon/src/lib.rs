@@ -54,6 +54,7 @@ mod shards;
 mod sweeper;
 #[cfg(test)]
 mod testing;
+mod traces;
 mod users;
 mod vhost_clients;
 mod vhost_sockets;
@@ -65,6 +66,7 @@ pub use generation::Generation;
 pub use keeper::find_etcd;
 pub use lost_indexes::MendIndex;
 pub use machine_memory::check as check_memory;
+pub use traces::is_older_copy;
 pub use users::{disk_open_here, holders_here, token_open_here};
 pub use vhost_sockets::open_logs_here;
 

@@ -5,7 +5,6 @@ use super::addresses::Addresses;
 use super::background_io::BackgroundIo;
 use super::catalog::Catalog;
 use super::compute::Compute;
-use super::copies::{self, Tracer};
 use super::damaged_disks::DamagedDisks;
 use super::driver::Driver;
 use super::fence_agent::{self, FenceAgent};
@@ -25,9 +24,10 @@ use super::progress::LocalRecords;
 use super::recovery::Presence;
 use super::revocations::Revocations;
 use super::sweeper::Sweeper;
+use super::traces::Tracer;
 use super::users::Users;
 use super::vhost_sockets::VhostSockets;
-use super::{idle_users, image_list, managed, metrics, name, process, progress};
+use super::{copies, idle_users, image_list, managed, metrics, name, process, progress};
 use anyhow::{Context, anyhow};
 use blockpool_array::notices::{Daemon, Notices};
 use blockpool_array::{Array, ArrayConfig, Error as ArrayFailure};
@@ -84,6 +84,9 @@ pub async fn start(
     let asker = copies::Asker::new(&host.name, &etcd, &credentials);
     // Hosts that start together ask each other about the array, and must not wait for answers.
     let array = name::hanging_up(&listeners.port, find_array(&etcd, cluster, config, host, &asker)).await?.0?;
+    let (notices, managed) = (Notices::new(array.clone(), cluster), config.etcd.managed.clone());
+    let tracer = Tracer { notices, cluster, host: host.clone(), managed, turn: Arc::default() };
+    tracer.check_recovery().await?;
     let revocations =
         Revocations { etcd: etcd.clone(), notices: Notices::new(array.clone(), cluster), gate: gate.clone() };
     let (store, (), ()) = tokio::join!(store_settings(&array), close_to_others(&array), revocations.read_array());
@@ -136,8 +139,6 @@ pub async fn start(
     let damaged_disks = DamagedDisks::beside(&host.nbd_socket, mailbox.clone());
     tokio::spawn(damaged_disks.clone().keep(etcd.clone()));
     tokio::spawn(copies::follow_visits(etcd.clone(), array.clone()));
-    let (notices, managed) = (Notices::new(array.clone(), cluster), config.etcd.managed.clone());
-    let tracer = Tracer { notices, name: host.name.clone(), managed, turn: Arc::default() };
     tokio::spawn(tracer.clone().run());
     tokio::spawn(image_list::follow(me, etcd.clone(), membership.members(), mailbox.clone()));
     let catalog =

@@ -15,7 +15,7 @@ pub use make_room::delete_to_make_room;
 use crate::attachments::saves::saves_on_array;
 use crate::desktops::copies;
 use crate::{Acceptance, Operator, notice, some_of};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use blockpool_array::manifests::Manifest;
 use blockpool_array::notices::Notices;
 use blockpool_array::{Array, ArrayConfig};
@@ -29,6 +29,7 @@ use tokio::time::{sleep, timeout};
 
 /// systemd restarts a daemon within seconds.
 const JOIN_WITHIN: Duration = Duration::from_secs(30);
+const IS_OLDER: &str = "this is an older copy of the array than this host has last used";
 
 /// What the operator has agreed to.
 #[derive(Clone, Copy, Default)]
@@ -101,6 +102,10 @@ async fn rebuild(config: &Config, etcd: &Etcd, vacancy: Vacancy, consent: Consen
     if consent.allow_older {
         disks.give_up_lost_sessions(&array).await?;
     }
+    // Otherwise the daemons of a site with its own etcd would refuse this copy.
+    if consent.allow_older && config.etcd.managed.is_none() {
+        notices.remove_all_traces().await?;
+    }
     let mut saves = saves_on_array(&array).await?;
     disks.drop_saves_of_others(&mut saves);
     rebuild.add_saves(&saves).await?;
@@ -146,6 +151,11 @@ impl Age {
     /// Fails if the array may be older, and the operator has not allowed that.
     async fn of(notices: &Notices, config: &Config, consent: Consent) -> Result<Age> {
         let Some(managed) = &config.etcd.managed else {
+            if let (Some(host), false) = (&config.host, consent.allow_older)
+                && blockpool_daemon::is_older_copy(notices, host).await?
+            {
+                return Err(refusal(notices, IS_OLDER).await);
+            }
             return Ok(if consent.allow_older { Age::Older } else { Age::Latest });
         };
         Ok(match managed.trace() {
@@ -161,12 +171,16 @@ impl Age {
 pub async fn ensure_is_latest(notices: &Notices, trace: Option<u64>) -> Result<()> {
     let doubt = match trace {
         Some(trace) if notices.has_trace(trace).await? => return Ok(()),
-        Some(_) => "this is an older copy of the array than this host has last used",
+        Some(_) => IS_OLDER,
         None => "this machine has not used the array before, so it can't tell an older copy from it",
     };
-    let age = notices.last_traced().await?.map(humantime::format_rfc3339_seconds);
+    Err(refusal(notices, doubt).await)
+}
+
+async fn refusal(notices: &Notices, doubt: &str) -> anyhow::Error {
+    let age = notices.last_traced().await.ok().flatten().map(humantime::format_rfc3339_seconds);
     let age = age.map(|time| format!("; hosts last used this folder at {time}")).unwrap_or_default();
-    bail!("{doubt}{age}; check the mount, and if all disks are to go on from this folder, add --allow-older")
+    anyhow!("{doubt}{age}; check the mount, and if all disks are to go on from this folder, add --allow-older")
 }
 
 /// Replaces the marker. The old daemons notice that only while a call stands. Gives the array as the new cluster's.
