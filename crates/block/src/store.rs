@@ -120,7 +120,7 @@ impl Store {
         self.0.borrow().resident_blocks()
     }
 
-    /// How often residents have been used so far, counted as in [`Store::get`].
+    /// How often spare residents have been used so far, counted as in [`Store::get`].
     pub fn resident_uses(&self) -> u64 {
         self.0.borrow().resident_uses
     }

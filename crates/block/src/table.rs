@@ -125,8 +125,9 @@ impl Table {
         self.revive(slot, false);
         let user = mix(user) as u16 | 1;
         if std::mem::replace(&mut self.entries[slot as usize].last_user, user) != user {
-            self.standings[slot as usize].count_use();
-            self.resident_uses += u64::from(self.standings[slot as usize].is_resident());
+            let standing = &mut self.standings[slot as usize];
+            standing.count_use();
+            self.resident_uses += u64::from(standing.is_resident() && standing.residence == Residence::Spare);
         }
     }
 

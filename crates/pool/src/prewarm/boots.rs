@@ -5,8 +5,9 @@
 //! fingerprints. What the round hasn't named stops being resident at its end. So do the last of the residents when
 //! their room goes out on `loan`. journal/resident-boots.md has the measurements.
 
+use super::guests::Guests;
 use super::loan::Loan;
-use super::order::{Order, Place};
+use super::order::{Demand, Order, Place};
 use super::quiet::Quiet;
 use crate::image::Images;
 use crate::message::{BootPages, ImageList, MAX_BOOT_PAGES, Message, Need};
@@ -81,14 +82,15 @@ pub struct Boots {
     pause: Duration,
     next_turn: Option<Time>,
     loan: Loan,
+    guests: Guests,
     pub quiet: Quiet,
 }
 
 impl Boots {
     pub fn new(store: Store) -> Boots {
         let state = State::Resting { until: Time::default(), is_short: false, resident_blocks: 0, limit_blocks: 0 };
-        let (boots, list_bytes, is_outdated, next_turn, loan, quiet) = Default::default();
-        Boots { store, boots, list_bytes, state, is_outdated, pause: LOOK_EVERY, next_turn, loan, quiet }
+        let (boots, list_bytes, is_outdated, next_turn, loan, guests, quiet) = Default::default();
+        Boots { store, boots, list_bytes, state, is_outdated, pause: LOOK_EVERY, next_turn, loan, guests, quiet }
     }
 
     pub fn bytes(&self) -> usize {
@@ -161,6 +163,13 @@ impl Boots {
         }
         if awaited.remove(&image) && awaited.is_empty() {
             self.next_turn = Some(now);
+        }
+    }
+
+    pub fn note_guest(&mut self, now: Time, guest: u64, image: ImageId) {
+        let in_use = self.boots.values().filter(|boot| boot.is_in_use()).map(|boot| boot.image.id);
+        if self.guests.note(guest, image, in_use) {
+            self.outdate(now);
         }
     }
 
@@ -238,7 +247,13 @@ impl Boots {
     fn begin_round(&mut self, services: &mut Services, images: &mut Images, has_failed: bool) -> Time {
         self.store.review_residents();
         images.review_residents();
-        let boots = self.boots.values().map(|boot| (boot.image.id, boot.pages.len(), boot.is_in_use()));
+        let foreign = self.guests.foreign();
+        let demand = |boot: &Boot| match boot.is_in_use() {
+            true if foreign.contains(&boot.image.id) => Demand::Elsewhere,
+            true => Demand::Here,
+            false => Demand::Nowhere,
+        };
+        let boots = self.boots.values().map(|boot| (boot.image.id, boot.pages.len(), demand(boot)));
         let hosts = services.members.directory().hosts();
         let rank = hosts.iter().position(|host| *host == services.io.me()).unwrap_or(0);
         let (order, (flights, failures)) = (Order::new(boots, (rank, hosts.len())), Default::default());

@@ -5,6 +5,7 @@
 
 mod boots;
 mod content;
+mod guests;
 mod loan;
 mod order;
 mod pace;
@@ -14,7 +15,7 @@ mod round;
 use crate::image::Images;
 use crate::message::{ImageList, Message};
 use crate::services::Services;
-use blockpool_block::{Store, Time};
+use blockpool_block::{ImageId, Store, Time};
 use boots::Boots;
 use content::Content;
 use quiet::{AFTER_DISKS_REQUEST, AFTER_HIT, AFTER_MISS};
@@ -66,6 +67,11 @@ impl Prewarmer {
         if self.loads_content {
             self.content.handle_images(now, list);
         }
+    }
+
+    /// A guest has begun to read this image here.
+    pub fn note_guest(&mut self, now: Time, guest: u64, image: ImageId) {
+        self.boots.note_guest(now, guest, image);
     }
 
     /// A guest here has read an image.

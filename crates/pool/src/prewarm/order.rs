@@ -2,12 +2,21 @@
 //!
 //! 1. The images in use come before the others.
 //! 2. Among either, the pages whose home this host is come first. So the pool has a boot before any host has a copy.
-//! 3. The keeper has shuffled each boot's pages, always alike, and images take turns with a slice of theirs. So what fits
+//! 3. Of the other hosts' pages, those of images that this host's `guests` don't run come last.
+//! 4. The keeper has shuffled each boot's pages, always alike, and images take turns with a slice of theirs. So what fits
 //!    is the same part from round to round, an equal share of each boot, and spread evenly over it.
-//! 4. Each host begins a slice at a page of its own, so that hosts which start together don't all ask the same home.
+//! 5. Each host begins a slice at a page of its own, so that hosts which start together don't all ask the same home.
 
 use blockpool_block::{ImageId, Residence};
 use std::collections::VecDeque;
+
+/// How likely an image is to be booted.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Demand {
+    Here,
+    Elsewhere,
+    Nowhere,
+}
 
 /// The shares of two boots differ by no more than one of these.
 const SLICES: usize = 32;
@@ -60,10 +69,12 @@ impl Turn {
 }
 
 impl Order {
-    /// Each boot has its count of pages, and says whether its image is in use.
-    pub fn new(boots: impl Iterator<Item = (ImageId, usize, bool)> + Clone, rank: (usize, usize)) -> Order {
-        let stage = |(is_in_use, is_own)| {
-            let chosen = boots.clone().filter(|boot| boot.1 > 0 && boot.2 == is_in_use);
+    /// Each boot has its count of pages, and its image's demand.
+    pub fn new(boots: impl Iterator<Item = (ImageId, usize, Demand)> + Clone, rank: (usize, usize)) -> Order {
+        use Demand::{Elsewhere, Here, Nowhere};
+        let stage = |(demands, is_own): (&[Demand], bool)| {
+            let chosen = boots.clone().filter(|boot| boot.1 > 0 && demands.contains(&boot.2));
+            let is_in_use = demands != [Nowhere];
             VecDeque::from_iter(chosen.map(|(image, pages, _)| Turn {
                 image,
                 pages,
@@ -73,7 +84,14 @@ impl Order {
                 done: 0,
             }))
         };
-        let stages = [(true, true), (true, false), (false, true), (false, false)].map(stage);
+        let stages = [
+            (&[Here, Elsewhere][..], true),
+            (&[Here], false),
+            (&[Elsewhere], false),
+            (&[Nowhere], true),
+            (&[Nowhere], false),
+        ]
+        .map(stage);
         Order { stages: stages.into_iter().filter(|stage| !stage.is_empty()).collect(), rank }
     }
 
@@ -111,8 +129,9 @@ mod tests {
 
     proptest! {
         #[test]
-        fn each_page_has_one_turn_as_own_and_one_as_anothers(boots: Vec<(u8, bool)>, rank in 0..7_usize) {
-            let boots = (0..).zip(boots.iter().take(5)).map(|(id, (pages, is_in_use))| (ImageId(id), usize::from(*pages), *is_in_use));
+        fn each_page_has_one_turn_as_own_and_one_as_anothers(boots: Vec<(u8, u8)>, rank in 0..7_usize) {
+            let demands = [Demand::Here, Demand::Elsewhere, Demand::Nowhere];
+            let boots = (0..).zip(boots.iter().take(5)).map(|(id, (pages, nth))| (ImageId(id), usize::from(*pages), demands[usize::from(nth % 3)]));
             let (mut order, mut turns) = (Order::new(boots.clone(), (rank, 7)), Vec::new());
             while let Some(place) = order.peek() {
                 turns.push((place.image, place.index, place.is_own));

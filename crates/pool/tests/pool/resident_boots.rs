@@ -203,6 +203,27 @@ fn of_boots_that_do_not_fit_the_same_part_stays_spread_over_each() {
 }
 
 #[test]
+fn a_host_favours_the_images_that_its_guests_run_once_many_have_run_no_other() {
+    let (mut cluster, boot) = with_two_boots(3600);
+    cluster.list(&[0, 2], &[], 5 * SECOND);
+    cluster.bed.tamper = Box::new(|_, _, message| !matches!(message, Message::Report(_)));
+    let mut start = |id, guests: std::ops::Range<u64>| {
+        cluster.booted = image(id);
+        guests.for_each(|guest| _ = cluster.boot(1, guest, &boot[..1]));
+        cluster.bed.run_for(150 * SECOND);
+        [0, 2].map(|id| cluster.percent_on(1, id, &boot))
+    };
+    let even = start(0, 0..3);
+    assert!(even.iter().all(|share| (45..90).contains(share)), "{even:?}");
+    for _ in 0..20 {
+        assert!(start(0, 0..1)[0] < 100, "one guest that wakes up again and again");
+    }
+    assert_eq!(start(0, 3..12)[0], 100);
+    assert!(start(2, 12..13)[0] < 100);
+    assert!(start(0, 13..33)[0] < 100, "an image that has run here is only rare");
+}
+
+#[test]
 fn an_image_without_clones_gets_only_the_room_that_is_left_and_a_deleted_one_none() {
     let (mut cluster, boot) = with_two_boots(3600);
     cluster.list(&[2], &[0], 5 * SECOND);
