@@ -6,13 +6,16 @@
 
 use super::Hashed;
 use std::cell::RefCell;
+use std::mem::MaybeUninit;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 const BATCH: usize = 64;
 const MOST_BATCHES: usize = 24;
 const STOCKED_BATCHES: usize = 8;
 
-type Batch = Vec<Arc<Hashed>>;
+/// A new one is left unwritten. To clear it would cost the driver as much as to fill it.
+type Spare = Arc<MaybeUninit<Hashed>>;
+type Batch = Vec<Spare>;
 
 static SHARED: Mutex<Vec<Batch>> = Mutex::new(Vec::new());
 
@@ -25,7 +28,7 @@ fn shared() -> MutexGuard<'static, Vec<Batch>> {
     SHARED.lock().expect("nothing panics under this lock")
 }
 
-pub(super) fn take() -> Option<Arc<Hashed>> {
+pub(super) fn take() -> Option<Spare> {
     OWN.with_borrow_mut(|own| {
         if own.is_empty() {
             *own = RESERVED.with_borrow_mut(Vec::pop).or_else(|| shared().pop())?;
@@ -35,10 +38,12 @@ pub(super) fn take() -> Option<Arc<Hashed>> {
 }
 
 pub(super) fn put(content: Arc<Hashed>) {
+    // SAFETY: the two types have the same layout, and neither has anything to drop.
+    let spare: Spare = unsafe { Arc::from_raw(Arc::into_raw(content).cast()) };
     // The list is gone if the thread is ending.
     let _ = OWN.try_with(|own| {
         let mut own = own.borrow_mut();
-        own.push(content);
+        own.push(spare);
         if own.len() == 2 * BATCH {
             let (batch, mut shared) = (own.split_off(BATCH), shared());
             if shared.len() < MOST_BATCHES {
@@ -52,7 +57,7 @@ pub(super) fn put(content: Arc<Hashed>) {
 /// of their own, and be of no use to this thread's tables once it was freed.
 pub fn stock_spares() {
     while shared().len() < STOCKED_BATCHES {
-        let batch = (0..BATCH).map(|_| Hashed::blank()).collect();
+        let batch = (0..BATCH).map(|_| Arc::new_uninit()).collect();
         shared().push(batch);
     }
 }
