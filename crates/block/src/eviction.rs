@@ -4,6 +4,7 @@
 //! One queue is added to S3-FIFO's two: blocks that end their probation unproven while there is room stay on as guests.
 //! A guest makes way for a proven block at once, but for another unproven one only when it has had its time.
 //! A prefetched block that ends its probation without any use stays only as a spare, which makes way for everything.
+//! A block that a guest is about to read is *awaited*: its probation begins only with that read, however long the guest stalls.
 //! A block that has been given up stands apart from all of this: it counts as room, and stays only until that is needed.
 //! So does a *resident*, which the pool has chosen to keep whatever its uses.
 
@@ -15,6 +16,12 @@ const MAX_USES: u8 = 4;
 const USES_TO_STAY: u8 = 2;
 const GUEST_MINUTES: u16 = 60;
 const TURN_BLOCKS: usize = 64;
+/// Awaited blocks may take one in this many of the blocks, or all of probation's room, for a minute or two.
+const AWAITED_SHARE: usize = 2;
+/// Whatever they take, probation keeps one part in this many of its room.
+const LEAST_PROBATION_SHARE: usize = 4;
+/// Every boot brings them back, so of those that were awaited, only one in this many skips probation then.
+const AWAITED_READMIT_SHARE: usize = 16;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Policy {
@@ -26,7 +33,7 @@ pub(crate) struct Policy {
 
 impl Policy {
     pub const PRIMARY: Policy = Policy { probation_share: 10, readmit_share: 1 };
-    /// A prefetched copy waits on probation for its first use. And the copies of every image come back at every boot:
+    /// A guessed copy waits on probation for its first use. And the copies of every image come back at every boot:
     /// readmitted slowly, those of the popular images prevail, where otherwise all would push each other out.
     pub const CACHED: Policy = Policy { probation_share: 6, readmit_share: 4 };
 }
@@ -38,6 +45,7 @@ enum Rank {
     Spare,
     Guest,
     Main,
+    Awaited,
     GivenUp,
     /// It is in none of an `Eviction`'s queues.
     Resident,
@@ -69,6 +77,14 @@ pub(crate) struct Standing {
 }
 
 impl Standing {
+    pub fn awaited(minute: u16) -> Standing {
+        Standing { rank: Rank::Awaited, is_prefetched: true, since: minute, ..Standing::default() }
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.rank == Rank::Awaited
+    }
+
     pub fn is_popular(&self) -> bool {
         self.uses >= if self.rank == Rank::Main { 1 } else { USES_TO_STAY }
     }
@@ -195,7 +211,7 @@ impl Residents {
 
 pub(crate) struct Eviction {
     /// By rank.
-    queues: [Queue; 5],
+    queues: [Queue; 6],
     policy: Policy,
     /// The residents that count as this queue's proven blocks, although they are queued elsewhere.
     residents: usize,
@@ -207,7 +223,7 @@ pub(crate) struct Eviction {
 impl Eviction {
     pub fn new(capacity_blocks: usize, policy: Policy) -> Eviction {
         Eviction {
-            queues: [Queue::EMPTY; 5],
+            queues: [Queue::EMPTY; 6],
             policy,
             residents: 0,
             welcomed: 0,
@@ -233,6 +249,11 @@ impl Eviction {
         self.probation_basis(blocks) / self.policy.probation_share
     }
 
+    /// How many of so many blocks may be awaited.
+    pub fn awaited_room(&self, blocks: usize) -> usize {
+        self.probation_blocks(blocks).max(blocks / AWAITED_SHARE)
+    }
+
     pub fn given_up(&self) -> usize {
         self.queues[Rank::GivenUp as usize].len
     }
@@ -247,12 +268,20 @@ impl Eviction {
 
     /// The standing of a block that has just come into the store.
     pub fn welcome(&mut self, key: u64, is_prefetched: bool) -> Standing {
+        Standing { rank: self.first_rank(key, self.policy.readmit_share), is_prefetched, ..Standing::default() }
+    }
+
+    /// An awaited block has been read. It must not be queued.
+    pub fn end_wait(&mut self, standing: &mut Standing, key: u64) {
+        standing.rank = self.first_rank(key, AWAITED_READMIT_SHARE);
+    }
+
+    fn first_rank(&mut self, key: u64, readmit_share: usize) -> Rank {
         // In runs, so that blocks which come together stay together.
         self.welcomed += 1;
-        let has_turn = (self.welcomed / TURN_BLOCKS).is_multiple_of(self.policy.readmit_share);
+        let has_turn = (self.welcomed / TURN_BLOCKS).is_multiple_of(readmit_share);
         let (ghost, tag) = self.ghost(key);
-        let rank = if *ghost == tag && has_turn { Rank::Main } else { Rank::Probation };
-        Standing { rank, is_prefetched, ..Standing::default() }
+        if *ghost == tag && has_turn { Rank::Main } else { Rank::Probation }
     }
 
     pub fn push(&mut self, slots: &mut [Standing], slot: Slot) {
@@ -278,7 +307,7 @@ impl Eviction {
     /// The slot to evict, which is still queued. There must be one.
     pub fn choose(&mut self, slots: &mut [Standing], minute: u16, key_of: impl Fn(Slot) -> u64) -> Slot {
         loop {
-            let [probation, spares, guests, main, _] = &self.queues;
+            let [probation, spares, guests, main, awaited, _] = &self.queues;
             match slots.get(spares.oldest as usize) {
                 Some(spare) if spare.is_prefetched => return spares.oldest,
                 Some(_) => {
@@ -287,7 +316,14 @@ impl Eviction {
                 }
                 None => {}
             }
-            let is_due = probation.len * self.policy.probation_share >= self.probation_basis(self.len());
+            let is_overdue = |standing: &Standing| minute.wrapping_sub(standing.since) > 1;
+            if awaited.len > self.awaited_room(self.len()) || slots.get(awaited.oldest as usize).is_some_and(is_overdue)
+            {
+                return awaited.oldest;
+            }
+            let unproven = (probation.len + awaited.len).min(probation.len * LEAST_PROBATION_SHARE);
+            let is_due = guests.len + main.len == 0
+                || probation.len > 0 && unproven * self.policy.probation_share >= self.probation_basis(self.len());
             let slot = if is_due {
                 probation.oldest
             } else if guests.len > 0 {

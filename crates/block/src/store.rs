@@ -71,6 +71,13 @@ impl Store {
         !block.is_zero() && self.0.borrow_mut().insert(block, role, true)
     }
 
+    /// Adds a cached copy that a guest is about to read. It outlasts the copies that have been read already.
+    pub fn insert_awaited(&self, block: &Block) {
+        if !block.is_zero() {
+            self.0.borrow_mut().insert_awaited(block);
+        }
+    }
+
     /// Makes a primary a cached copy.
     pub fn demote(&self, key: u64) {
         self.0.borrow_mut().demote(key);
@@ -226,6 +233,11 @@ impl Store {
     /// How many new copies can come in before one that has not been used is evicted.
     pub fn copy_probation_blocks(&self) -> usize {
         self.0.borrow().copy_probation_blocks()
+    }
+
+    /// How many copies can be awaited before the oldest of them is evicted.
+    pub fn awaited_room_blocks(&self) -> usize {
+        self.0.borrow().awaited_room_blocks()
     }
 
     /// Eviction goes by the minute.

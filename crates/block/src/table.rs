@@ -145,6 +145,16 @@ impl Table {
         role == Role::Primary
     }
 
+    pub fn insert_awaited(&mut self, block: &Block) {
+        let slot = self.find_or_add(block);
+        self.revive(slot, true);
+        if self.entries[slot as usize].role.is_none() {
+            self.standings[slot as usize] = Standing::awaited(self.minute);
+            self.set_role(slot, Role::Cached);
+            self.make_way();
+        }
+    }
+
     pub fn lend(&mut self, slot: Slot) -> Block {
         self.entries[slot as usize].is_lent = true;
         self.block(slot).clone()
@@ -152,6 +162,13 @@ impl Table {
 
     pub fn count_reader(&mut self, slot: Slot, reader: u64) {
         self.change_sharing(slot, |entry| entry.readers |= reader_bit(reader));
+        if let Entry { role: Some(role), key, .. } = self.entries[slot as usize]
+            && self.standings[slot as usize].is_awaited()
+        {
+            self.dequeue(slot);
+            self.queues[role as usize].end_wait(&mut self.standings[slot as usize], key);
+            self.enqueue(slot);
+        }
     }
 
     pub fn has_other_reader(&self, slot: Slot, reader: u64) -> bool {
@@ -333,6 +350,10 @@ impl Table {
 
     pub fn copy_probation_blocks(&self) -> usize {
         self.queues[Role::Cached as usize].probation_blocks(self.copy_limit())
+    }
+
+    pub fn awaited_room_blocks(&self) -> usize {
+        self.queues[Role::Cached as usize].awaited_room(self.copy_limit())
     }
 
     /// Evicts until everything fits, or only pinned blocks are left.

@@ -58,6 +58,7 @@ fn any_mix_of_calls_keeps_the_bound_and_every_pin() {
         let block = &blocks[random.below(blocks.len() as u64) as usize];
         match random.below(7) {
             0 => _ = store.insert(block, Role::Primary),
+            1 if user % 2 == 0 => store.insert_awaited(block),
             1 => _ = store.insert(block, Role::Cached),
             2 => store.demote(block.fingerprint().key()),
             3 => assert!(store.get(&block.fingerprint(), user).is_none_or(|found| found == *block)),

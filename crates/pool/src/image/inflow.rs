@@ -27,8 +27,12 @@ pub struct Inflow {
     owed_blocks: u32,
 }
 
+/// Whether its answer may be on this host's link.
+pub fn is_flying(ask: &&OpenAsk) -> bool {
+    ask.need == Need::Soon && ask.stage == Stage::Sent && ask.ticks < STALE_TICKS
+}
+
 fn flying_blocks(pages: &Pages, page: PageId) -> u32 {
-    let is_flying = |ask: &&OpenAsk| ask.need == Need::Soon && ask.stage == Stage::Sent && ask.ticks < STALE_TICKS;
     pages.get(page).map_or(0, |open| open.asks().iter().filter(is_flying).map(|ask| ask.mask.count_ones()).sum())
 }
 

@@ -126,6 +126,15 @@ impl Waiter {
         self.missing &= !mask;
     }
 
+    /// It no longer wants these blocks.
+    pub fn strike(&mut self, mask: Mask) {
+        let mut wanted = indices(self.wanted);
+        self.blocks.retain(|_| wanted.next().is_some_and(|index| mask & bit(index) == 0));
+        for part in [&mut self.wanted, &mut self.missing, &mut self.awaited, &mut self.from_array] {
+            *part &= !mask;
+        }
+    }
+
     /// Those of these blocks that it is missing stay `None`.
     pub fn give_up(&mut self, mask: Mask) {
         self.missing &= !mask;
