@@ -41,6 +41,14 @@ It is about 2 ms in `login`, 0.9 ms in `cold`, and 0.1 ms in a warm boot, where 
 
 The driver allocates the blocks that its workers fill, so that all lie in one arena. It also filled them with zeros. That lasts only until the cache is full, but a large host fills through a whole storm.
 
+These are one pair of runs each, of 20b9247e against the first two changes. Cores were seldom idle, so they say little about polling.
+
+| | p99 wait, s | CPU for a request, µs |
+|---|--:|--:|
+| `morning-alike` | 1.42, 1.25 | 57.0, 55.9 |
+| `boots-vhost` | 3.68, 3.69 | 25.8, 25.3 |
+| A small `login` with `host.clock_may_stop` | 29.5, 28.6 | 181, 173 |
+
 ## What failed
 
 The first row is [one patch](trials/load-blocks-ahead.patch), and the next three are [another](trials/cpu-switches.patch).
@@ -57,7 +65,7 @@ The first row is [one patch](trials/load-blocks-ahead.patch), and the next three
 The threads for hits may be worth another trial on a quiet machine, where a wake-up costs more. Those runs were short of CPU, which favours more threads.
 
 **Wrong guesses.** I expected scans of all disks, or slow maps. There are none to speak of. I took the stall at a new block's reference count for a cache miss that could be started early.
-It is the wait for the previous block's 4 KiB to reach memory. And an insert waits for the index and the ghosts, not for the block.
+It seems to be the wait for the previous block's 4 KiB to reach memory. And an insert waits for the index and the ghosts, not for the block.
 
 ## What stands in the way
 
