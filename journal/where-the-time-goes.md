@@ -1,7 +1,7 @@
 # Where the time goes in the whole storm
 
 There are three runs: [at 8ea0c395](#the-answer-at-8ea0c395), [at 41aa5e0c](#the-second-run-at-41aa5e0c), where logging broke down, and [at d6ca98c2](#the-third-run-at-d6ca98c2), whose table has all three.
-The page ends with [what stands in the way of twice the limit](#what-stands-in-the-way-of-twice-the-limit). Later runs [compare it with 0.3.0](the-whole-storm-against-0.3.0.md).
+The page ends with [what stands in the way of twice the limit](#what-stands-in-the-way-of-twice-the-limit). Later runs [compare it with 0.3.0](the-whole-storm-against-0.3.0.md), and [start cold](the-whole-cold-storm.md).
 
 ## The question
 
