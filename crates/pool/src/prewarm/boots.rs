@@ -5,15 +5,16 @@
 //! fingerprints. What the round hasn't named stops being resident at its end. So do the last of the residents when
 //! their room goes out on `loan`. journal/resident-boots.md has the measurements.
 
+use super::common::Common;
 use super::guests::Guests;
 use super::loan::Loan;
-use super::order::{Demand, Order, Place};
+use super::order::{Demand, Order, Pass, Place};
 use super::quiet::Quiet;
 use crate::image::Images;
 use crate::message::{BootPages, ImageList, MAX_BOOT_PAGES, Message, Need};
 use crate::page::{Mask, PageId};
 use crate::services::Services;
-use blockpool_block::{Image, ImageId, Store, Time};
+use blockpool_block::{Image, ImageId, Residence, Store, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -58,6 +59,8 @@ struct Flight {
 
 struct Round {
     order: Order,
+    /// If the last round was short. That has brought the fingerprints.
+    common: Option<Common>,
     flights: Vec<Flight>,
     /// Of each image, since its last success.
     failures: BTreeMap<ImageId, usize>,
@@ -79,6 +82,8 @@ pub struct Boots {
     state: State,
     /// The images, a trace or the hosts have changed since the last round began.
     is_outdated: bool,
+    /// The last whole round has left blocks out.
+    was_short: bool,
     pause: Duration,
     next_turn: Option<Time>,
     loan: Loan,
@@ -90,11 +95,24 @@ impl Boots {
     pub fn new(store: Store) -> Boots {
         let state = State::Resting { until: Time::default(), is_short: false, resident_blocks: 0, limit_blocks: 0 };
         let (boots, list_bytes, is_outdated, next_turn, loan, guests, quiet) = Default::default();
-        Boots { store, boots, list_bytes, state, is_outdated, pause: LOOK_EVERY, next_turn, loan, guests, quiet }
+        Boots {
+            store,
+            boots,
+            list_bytes,
+            state,
+            is_outdated,
+            was_short: false,
+            pause: LOOK_EVERY,
+            next_turn,
+            loan,
+            guests,
+            quiet,
+        }
     }
 
     pub fn bytes(&self) -> usize {
-        self.list_bytes
+        let State::Pulling(Round { common: Some(common), .. }) = &self.state else { return self.list_bytes };
+        self.list_bytes + common.bytes()
     }
 
     /// Whether this host has all of the boots that it can get.
@@ -228,6 +246,10 @@ impl Boots {
 
     fn has_room_changed(&self, now: Time) -> bool {
         let State::Resting { is_short, resident_blocks, limit_blocks, .. } = self.state else { return false };
+        // While room is lent, the regular rounds take it back.
+        if self.lent_blocks(now) > 0 {
+            return false;
+        }
         let has_lost = self.store.resident_blocks() + resident_blocks / CHANGE_SHARE < resident_blocks;
         has_lost
             || is_short && self.limit_blocks(now) > limit_blocks + self.store.resident_limit_blocks() / CHANGE_SHARE
@@ -256,8 +278,12 @@ impl Boots {
         let boots = self.boots.values().map(|boot| (boot.image.id, boot.pages.len(), demand(boot)));
         let hosts = services.members.directory().hosts();
         let rank = hosts.iter().position(|host| *host == services.io.me()).unwrap_or(0);
-        let (order, (flights, failures)) = (Order::new(boots, (rank, hosts.len())), Default::default());
-        self.state = State::Pulling(Round { order, flights, failures, has_failed, is_short: false });
+        let pages = self.boots.values().filter(|boot| demand(boot) == Demand::Here).flat_map(|boot| &boot.pages);
+        let blocks = pages.map(|(_, mask)| mask.count_ones() as usize).sum();
+        let common = self.was_short.then(|| Common::new(blocks, self.store.capacity_bytes()));
+        let (order, (flights, failures)) =
+            (Order::new(boots, common.is_some(), (rank, hosts.len())), Default::default());
+        self.state = State::Pulling(Round { order, common, flights, failures, has_failed, is_short: false });
         services.io.now()
     }
 
@@ -290,8 +316,12 @@ impl Boots {
     fn take_turn(&mut self, services: &mut Services, images: &mut Images) -> Option<Time> {
         let (now, State::Pulling(round)) = (services.io.now(), &mut self.state) else { return None };
         let room = self.store.resident_limit_blocks();
+        // Otherwise what this round brings would take the primaries' room, beside the residents that it replaces.
+        self.store.retire_spare_residents(room, TURN_BLOCKS);
         for _ in 0..TURN_PAGES {
-            let place = round.order.peek().filter(|_| images.maps().has_room_for_residents());
+            let page_of = |it: &Place| PageId { image: it.image, number: self.boots[&it.image].pages[it.index].0 };
+            let has_room = |place: &Place| images.maps().has_room_for_resident(page_of(place));
+            let place = round.order.peek().filter(|it| matches!(it.pass, Pass::Compare | Pass::Common) || has_room(it));
             if let Some(oldest) =
                 round.flights.first().filter(|_| place.is_none() || round.flights.len() == MOST_FLIGHTS)
             {
@@ -299,14 +329,24 @@ impl Boots {
             }
             let Some(place) = place else { return self.end_round(now) };
             let Boot { image, pages, .. } = &self.boots[&place.image];
-            let page = PageId { image: image.id, number: pages[place.index].0 };
+            let (page, has_room) = (page_of(&place), has_room(&place));
             let mask = pages[place.index].1 & page.extent(image);
             // A host that is passed by for a while keeps its pages.
             let is_own = services.members.directory().owner(page.key()) == services.io.me();
-            if is_own == place.is_own && mask != 0 {
+            let mask = match (place.pass, &mut round.common) {
+                (Pass::Compare, Some(common)) => {
+                    common.add(images, page, mask);
+                    0
+                }
+                (Pass::Common, Some(common)) => common.among(images, page, mask),
+                _ => mask,
+            };
+            if is_own == (place.pass == Pass::Own) && mask != 0 && has_room {
                 let limit = place.limit_blocks(room, self.loan.blocks(now, room));
-                let (wants_blocks, is_whole) =
-                    (self.store.reviewed_residents() < limit, images.lacking(page, mask) == 0);
+                // Once short, it stays so. Otherwise it would fetch more whenever dirty data ebbs, and drop that again.
+                let may_fetch = !round.is_short || place.residence() == Residence::Essential;
+                let wants_blocks = may_fetch && self.store.reviewed_residents() < limit;
+                let is_whole = images.lacking(page, mask) == 0;
                 round.is_short |= !wants_blocks;
                 if is_whole {
                     images.make_resident(page, mask, place.residence(), limit);
@@ -332,11 +372,13 @@ impl Boots {
         if self.store.retire_residents(TURN_BLOCKS) {
             return Some(now + BETWEEN_TURNS);
         }
-        let until = now + if has_failed { self.pause } else { BETWEEN_ROUNDS };
+        let is_newly_short = !std::mem::replace(&mut self.was_short, is_short) && is_short;
+        let pause = if has_failed { self.pause } else { BETWEEN_ROUNDS };
+        let until = if is_newly_short { now } else { now + pause };
         self.pause = if has_failed { BETWEEN_ROUNDS.min(2 * self.pause) } else { LOOK_EVERY };
         let (resident_blocks, limit_blocks) = (self.store.resident_blocks(), self.limit_blocks(now));
         self.state = State::Resting { until, is_short, resident_blocks, limit_blocks };
-        (!self.boots.is_empty()).then_some(now + LOOK_EVERY)
+        (!self.boots.is_empty()).then_some(until.min(now + LOOK_EVERY))
     }
 }
 

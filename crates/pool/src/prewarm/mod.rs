@@ -4,6 +4,7 @@
 //! The `boots` come first, and each host keeps them all. Then the homes load the rest of the images' `content`.
 
 mod boots;
+mod common;
 mod content;
 mod guests;
 mod loan;

@@ -3,6 +3,7 @@
 //! 1. The images in use come before the others.
 //! 2. Among either, the pages whose home this host is come first. So the pool has a boot before any host has a copy.
 //! 3. Of the other hosts' pages, those of images that this host's `guests` don't run come last.
+//!    If the boots don't fit, the blocks that the others have in `common` come first.
 //! 4. The keeper has shuffled each boot's pages, always alike, and images take turns with a slice of theirs. So what fits
 //!    is the same part from round to round, an equal share of each boot, and spread evenly over it.
 //! 5. Each host begins a slice at a page of its own, so that hosts which start together don't all ask the same home.
@@ -18,6 +19,19 @@ pub enum Demand {
     Nowhere,
 }
 
+/// What is done with a page. Each comes once in each pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pass {
+    /// It is made resident if this host is its home.
+    Own,
+    /// It is only compared with the other boots.
+    Compare,
+    /// Its common blocks are made resident, if another host is its home.
+    Common,
+    /// So are the rest.
+    Others,
+}
+
 /// The shares of two boots differ by no more than one of these.
 const SLICES: usize = 32;
 
@@ -26,14 +40,13 @@ pub struct Place {
     pub image: ImageId,
     /// In the boot's list of pages.
     pub index: usize,
-    /// Each page comes twice. This says whether it is now the turn of this host's own pages, or of the others.
-    pub is_own: bool,
+    pub pass: Pass,
     is_in_use: bool,
 }
 
 impl Place {
     pub fn residence(&self) -> Residence {
-        if self.is_own && self.is_in_use { Residence::Essential } else { Residence::Spare }
+        if self.pass == Pass::Own && self.is_in_use { Residence::Essential } else { Residence::Spare }
     }
 
     /// How many blocks may be resident, with this page's. Images that nobody uses leave more to the rest of the cache.
@@ -47,7 +60,7 @@ impl Place {
 struct Turn {
     image: ImageId,
     pages: usize,
-    is_own: bool,
+    pass: Pass,
     is_in_use: bool,
     slice: usize,
     /// How many of the slice's pages have had their turn.
@@ -70,36 +83,43 @@ impl Turn {
 
 impl Order {
     /// Each boot has its count of pages, and its image's demand.
-    pub fn new(boots: impl Iterator<Item = (ImageId, usize, Demand)> + Clone, rank: (usize, usize)) -> Order {
+    pub fn new(
+        boots: impl Iterator<Item = (ImageId, usize, Demand)> + Clone,
+        compares: bool,
+        rank: (usize, usize),
+    ) -> Order {
         use Demand::{Elsewhere, Here, Nowhere};
-        let stage = |(demands, is_own): (&[Demand], bool)| {
+        let stage = |(demands, pass): (&[Demand], Pass)| {
             let chosen = boots.clone().filter(|boot| boot.1 > 0 && demands.contains(&boot.2));
             let is_in_use = demands != [Nowhere];
             VecDeque::from_iter(chosen.map(|(image, pages, _)| Turn {
                 image,
                 pages,
-                is_own,
+                pass,
                 is_in_use,
                 slice: 0,
                 done: 0,
             }))
         };
+        let compared: &[Demand] = if compares { &[Here] } else { &[] };
         let stages = [
-            (&[Here, Elsewhere][..], true),
-            (&[Here], false),
-            (&[Elsewhere], false),
-            (&[Nowhere], true),
-            (&[Nowhere], false),
+            (&[Here, Elsewhere][..], Pass::Own),
+            (compared, Pass::Compare),
+            (compared, Pass::Common),
+            (&[Here], Pass::Others),
+            (&[Elsewhere], Pass::Others),
+            (&[Nowhere], Pass::Own),
+            (&[Nowhere], Pass::Others),
         ]
         .map(stage);
         Order { stages: stages.into_iter().filter(|stage| !stage.is_empty()).collect(), rank }
     }
 
     pub fn peek(&self) -> Option<Place> {
-        let turn @ &Turn { image, is_own, is_in_use, done, .. } = self.stages.front()?.front()?;
+        let turn @ &Turn { image, pass, is_in_use, done, .. } = self.stages.front()?.front()?;
         let (slice, (rank, hosts)) = (turn.slice(), self.rank);
         let index = slice.start + (slice.len() * rank / hosts.max(1) + done) % slice.len();
-        Some(Place { image, index, is_own, is_in_use })
+        Some(Place { image, index, pass, is_in_use })
     }
 
     pub fn advance(&mut self) {
@@ -116,7 +136,7 @@ impl Order {
     /// Leaves out the rest of this image's pages, in the stage of this one.
     pub fn skip(&mut self, place: Place) {
         for stage in &mut self.stages {
-            stage.retain(|turn| (turn.image, turn.is_own) != (place.image, place.is_own));
+            stage.retain(|turn| (turn.image, turn.pass) != (place.image, place.pass));
         }
         self.stages.retain(|stage| !stage.is_empty());
     }
@@ -132,13 +152,13 @@ mod tests {
         fn each_page_has_one_turn_as_own_and_one_as_anothers(boots: Vec<(u8, u8)>, rank in 0..7_usize) {
             let demands = [Demand::Here, Demand::Elsewhere, Demand::Nowhere];
             let boots = (0..).zip(boots.iter().take(5)).map(|(id, (pages, nth))| (ImageId(id), usize::from(*pages), demands[usize::from(nth % 3)]));
-            let (mut order, mut turns) = (Order::new(boots.clone(), (rank, 7)), Vec::new());
+            let (mut order, mut turns) = (Order::new(boots.clone(), false, (rank, 7)), Vec::new());
             while let Some(place) = order.peek() {
-                turns.push((place.image, place.index, place.is_own));
+                turns.push((place.image, place.index, place.pass));
                 order.advance();
             }
             turns.sort();
-            let all = boots.flat_map(|(id, pages, _)| (0..pages).flat_map(move |index| [(id, index, false), (id, index, true)]));
+            let all = boots.flat_map(|(id, pages, _)| (0..pages).flat_map(move |index| [(id, index, Pass::Own), (id, index, Pass::Others)]));
             prop_assert!(turns.into_iter().eq(all));
         }
     }

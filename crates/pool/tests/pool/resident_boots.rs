@@ -203,6 +203,18 @@ fn of_boots_that_do_not_fit_the_same_part_stays_spread_over_each() {
 }
 
 #[test]
+fn of_boots_that_do_not_fit_the_blocks_that_several_have_come_first() {
+    let (mut cluster, boot) = (Cluster::without_prewarming(16, 3600), boot_from(0));
+    // Images 0 and 1 boot the same content, and 2 and 3 each their own.
+    cluster.save_trace(0, &boot_from(SHIFT));
+    (1..4).for_each(|id| cluster.save_trace(id, &boot));
+    cluster.list(&[0, 1, 2, 3], &[], 10 * SECOND);
+    let is_here = |addr: &&BlockAddr| cluster.bed.hosts[1].pool.peek(ImageId(1), **addr).is_some();
+    let percent = boot.iter().filter(is_here).count() * 100 / boot.len();
+    assert!(percent >= 85, "{percent}");
+}
+
+#[test]
 fn a_host_favours_the_images_that_its_guests_run_once_many_have_run_no_other() {
     let (mut cluster, boot) = with_two_boots(3600);
     cluster.list(&[0, 2], &[], 5 * SECOND);
