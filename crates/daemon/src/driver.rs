@@ -7,6 +7,7 @@ use super::background_io::BackgroundIo;
 use super::clock::{self, Alarm};
 use super::errands::Errands;
 use super::heap::Heap;
+use super::long_answers::LongAnswers;
 use super::mailbox::{Event, Mailbox};
 use super::metrics::Snapshot;
 use super::overrun::Overrun;
@@ -50,6 +51,7 @@ pub struct Driver {
     background: BackgroundIo,
     /// The host's requests that the array has yet to answer, by tag.
     at_array: Map<u64, AbortHandle>,
+    long_answers: LongAnswers,
     array_watch: ArrayWatch,
     mailbox: Mailbox,
     alarm: Alarm,
@@ -105,6 +107,7 @@ impl Driver {
             host: Host::new(blockpool_host::Config { memory_bytes: store_bytes, ..config }, now),
             shards: Shards::new(id, layout, buffer_bytes(memory_bytes), poller, cores, &mailbox)?,
             at_array: Map::default(),
+            long_answers: LongAnswers::default(),
             array_watch: ArrayWatch::new(background.array.has_separate_volumes()),
             background,
             mailbox,
@@ -178,13 +181,19 @@ impl Driver {
         }
     }
 
-    /// Does a few microseconds of what no guest waits for, while the turn's replies travel. Says whether more is left.
+    /// Does a little of what can wait, while the turn's replies travel. Says whether more is left.
     fn do_chore(&mut self) -> bool {
+        if !self.long_answers.is_empty() {
+            for (tag, outcome) in self.long_answers.take_some() {
+                self.tell_host(Input::Array { tag, result: outcome.into() });
+            }
+            self.settle();
+        }
         if let Some(hits) = self.shards.poll_hits() {
             self.tell_host(hits);
             self.settle();
         }
-        self.host.publish_ahead() || self.shards.has_untold_hits()
+        self.host.publish_ahead() || self.shards.has_untold_hits() || !self.long_answers.is_empty()
     }
 
     /// Gives the host its timeout if that is due, and otherwise sets the alarm. Says whether the loop may sleep.
@@ -303,6 +312,7 @@ impl Driver {
                 self.at_array.remove(&tag);
                 let error = if let Outcome::Failed(error) = &outcome { Some(error) } else { None };
                 self.array_watch.handle_answer(clock::now(), tag, error);
+                let Some(outcome) = self.long_answers.put_off(tag, outcome) else { return };
                 let result = ArrayResult::from(outcome);
                 self.background.stats.array_errors += u64::from(result.is_err());
                 self.tell_host(Input::Array { tag, result });

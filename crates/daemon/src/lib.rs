@@ -36,6 +36,7 @@ mod listeners;
 mod lock_holder;
 mod log_limit;
 mod log_writer;
+mod long_answers;
 mod lost_indexes;
 mod machine_memory;
 mod mailbox;
