@@ -8,7 +8,7 @@ These are the scoreboard's figures, in virtual time and with its one seed, at 18
 | `login` | Oldest unlogged write, s | 25.5 | 27.5 | The same |
 | `storm-cold` | Slowest 1%, s | 8.52 | 9.14 | The window for asks |
 | `storm-second` | Slowest 1%, s | 1.44 | 1.44 | |
-| `storm-second` | Pool's links, MiB | 21,192 | 29,154 | Boots are now loaded while guests read from the cache |
+| `storm-second` | Pool's links, MiB | 21,192 | 29,154 | [A pull slept for 30 s](dividing-memory.md#a-pull-that-slept), which is fixed |
 | `pod` | Pool's links, MiB | 270 | 1,774 | The same |
 | `pod` | Write ops | 48,771 | 56,118 | Unknown |
 | `storm-kill` | Longest stall, s | 1.09 | 1.09 | |
