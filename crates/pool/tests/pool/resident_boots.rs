@@ -323,8 +323,8 @@ fn thousands_of_cached_reads_a_second_only_slow_a_pull() {
 fn a_pull_goes_on_as_soon_as_the_host_is_quiet_again() {
     let (mut cluster, boot) = with_two_boots(1 << 15);
     cluster.list(&[0, 2], &[], Duration::ZERO);
-    while cluster.bed.hosts[0].pool.stats().resident_bytes == 0 {
-        cluster.bed.run_for(Duration::from_millis(1));
+    while cluster.bed.hosts[0].pool.stats().resident_bytes < BOOT_BLOCKS * BLOCK_BYTES as u64 {
+        cluster.bed.run_for(Duration::from_micros(50));
     }
     // All that it has asked for arrives while it stands aside.
     (0..500).for_each(|_| cluster.bed.call(0, |pool, now| pool.note_disks_request(now)));
