@@ -9,6 +9,9 @@
 //!
 //! One host has too few answers to tell, and could gain at the others' cost. So hosts pool their slowdowns, and each moves
 //! toward the *share* of their needs that the others get. Whoever holds the most thus sends the most, whatever came before.
+//!
+//! On a full array, many hosts may each have an answer only now and then. The floor of such a *starved* host grows only as
+//! far as answers show room, and fades while it isn't used.
 //! See journal/one-floor-for-all-hosts.md.
 
 mod rests;
@@ -40,6 +43,10 @@ const LONGEST_SECONDS: f64 = 0.5;
 const LONGER_PATH: f64 = 2.0;
 /// But a rest has drained a queue if the answers before it took this many times as long as its own.
 const DRAINED: f64 = 1.25;
+/// A starved host needs so many answers in the rest, since a single one may have met a passing queue.
+const ANSWERS_FOR_PATH: f64 = 3.0;
+/// A tick leaves this much of its floor while that isn't used. Hosts take turns, and what one had alone is too much for all.
+const KEPT_UNUSED: f64 = 0.9;
 /// Other hosts' figures beyond these make no sense.
 const MOST_ANSWERS: f64 = 1e6;
 const LEAST_SHARE: f64 = -30.0;
@@ -58,6 +65,13 @@ pub(crate) struct Pace {
     /// Its buffers fill.
     pub is_pressed: bool,
     pub time_of_day: Duration,
+}
+
+impl Pace {
+    /// Its buffers fill, and the pacer allows it less than one op at a time.
+    fn is_starved(&self) -> bool {
+        self.is_pressed && self.window < 1.0
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -169,6 +183,9 @@ impl Floor {
             weight: news.own_slowdown.weight + kept * (before.weight + news.others_slowdown.weight),
         };
         let needed = pace.needed_ops_per_second * pace.mean_seconds;
+        if needed == 0.0 && pace.is_starved() {
+            self.allowed *= KEPT_UNUSED;
+        }
         self.share = (needed > 0.0).then(|| {
             let present = self.allowed.max(pace.window);
             let lag = news.others_share.get().map_or(0.0, |others| others - (present / needed).ln());
@@ -185,7 +202,8 @@ impl Floor {
         self.mean_seconds = pace.mean_seconds;
         let Some((before, rested)) = self.before_rest.take().zip(self.rested.1.get().map(f64::exp)) else { return };
         let seconds = rested.min(pace.mean_seconds);
-        let is_path = before < DRAINED * seconds && seconds < LONGEST_SECONDS;
+        let is_sure = !pace.is_starved() || self.rested.1.weight >= ANSWERS_FOR_PATH;
+        let is_path = is_sure && before < DRAINED * seconds && seconds < LONGEST_SECONDS;
         let shorter = self.former.into_iter().flatten().find(|(former, _)| is_path && seconds > LONGER_PATH * former);
         if let Some((former, allowed)) = shorter {
             self.allowed = self.allowed.max(allowed) * seconds / former;
@@ -200,7 +218,9 @@ impl Floor {
         let seconds = self.rested.1.get().map_or(pace.mean_seconds, f64::exp).min(pace.mean_seconds);
         let near = if pace.is_pressed { NEAR_IF_PRESSED } else { NEAR };
         let tolerated = (1.0 - near * pace.idle_seconds.unwrap_or(seconds) / seconds).clamp(0.0, TOLERATED_SLOWDOWN);
-        let slowdown = self.slowdown.sum / (self.slowdown.weight + FAINT_WEIGHT);
+        let Mean { sum, weight } = self.slowdown;
+        let tolerated = if pace.is_starved() { tolerated * weight / (weight + FAINT_WEIGHT) } else { tolerated };
+        let slowdown = sum / (weight + FAINT_WEIGHT);
         // The answers of a rest show no slowdown, however full the array is. The others make up for them.
         let sent_at = pace.time_of_day.saturating_sub(Duration::from_secs_f64(pace.mean_seconds));
         let is_working = self.rests.phase(sent_at).1 == Phase::Working;

@@ -193,3 +193,44 @@ fn news_that_makes_no_sense_leaves_the_floor_as_it_is() {
         assert_eq!(site.run(10), NEED);
     }
 }
+
+/// Its buffers fill, and its last answers were slow.
+fn pressed_pace(time_of_day: Duration, needed_ops_per_second: f64) -> Pace {
+    let (mean_seconds, idle_seconds, window) = (10.0 * IDLE_SECONDS, Some(IDLE_SECONDS), PACERS_WINDOW);
+    Pace {
+        needed_ops_per_second,
+        mean_seconds,
+        idle_seconds,
+        window,
+        bearable_window: 1.0,
+        is_pressed: true,
+        time_of_day,
+    }
+}
+
+#[test]
+fn a_starved_hosts_floor_does_not_grow_without_answers() {
+    let mut floor = Floor::default();
+    (0..100).for_each(|tick| floor.tick(pressed_pace(TICK * tick, NEED), f64::INFINITY));
+    assert_eq!(floor.window(), PACERS_WINDOW);
+}
+
+#[test]
+fn a_starved_hosts_floor_that_has_not_been_used_for_seconds_begins_anew() {
+    let mut floor = Floor { allowed: 10.0, ..Floor::default() };
+    (0..40).for_each(|tick| floor.tick(pressed_pace(TICK * tick, 0.0), f64::INFINITY));
+    floor.tick(pressed_pace(TICK * 40, NEED), f64::INFINITY);
+    assert!(floor.window() < 2.0 * PACERS_WINDOW, "{}", floor.window());
+}
+
+#[test]
+fn on_a_starved_host_one_slow_answer_in_a_rest_is_no_longer_path() {
+    for (answers, is_path) in [(1, false), (3, true)] {
+        let (former, mean_seconds) = ([Some((IDLE_SECONDS, 1.0)); 2], 10.0 * IDLE_SECONDS);
+        let mut floor = Floor { former, mean_seconds, ..Floor::default() };
+        floor.rests.set_latency(Duration::ZERO, mean_seconds);
+        (0..answers).for_each(|_| floor.learn(Duration::from_millis(2148), mean_seconds));
+        floor.tick(pressed_pace(Duration::from_millis(2500), NEED), f64::INFINITY);
+        assert_eq!(floor.window() > 5.0, is_path, "{}", floor.window());
+    }
+}
