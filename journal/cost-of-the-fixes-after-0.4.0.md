@@ -19,3 +19,12 @@ These are the scoreboard's figures, in virtual time and with its one seed, at 18
 | `burst-wide` | Slowest 1% of writes, ms | 45.8 | 103 | Unknown |
 | `patch` | Slowest 1% of reads, ms | 0.719 | 3.85 | Checkpoints that shorten the maps' tails |
 | `path-narrow` | Oldest unlogged write, s | 26.6 | 28.0 | Shares |
+
+## What was traced later
+
+- **`pod`'s write ops were batches that weren't compressed.** A drain's disks now take turns, so all their batches are under way at once. Each kept room for a copy of its raw size, and those that got none went raw.
+  Now a batch gives back what its copy leaves, and waits up to 0.2 s for others that are being compressed. `pod` has 48,659 write ops again.
+- **`moves` pays for counting inherited logs.** Without that its writes' p99 is 16.5 ms, but memory has no bound. Counting them only up to 77.5% of the buffers gives 43 ms. We kept it: the row's p99 wait is 13.9 s, below 0.4.0's.
+- **`workday`'s writes vary by chance:** 40, 31 and 58 ms with seeds 1 to 3.
+- **`login` was not upkeep,** which makes 44 reads there. The difference is within chance, and [the order of guests](first-come-first-served.md) has since gained far more.
+- **`burst-wide`** trades reads for writes, by [how long a queue the floors make](a-floor-for-starved-hosts.md).

@@ -104,6 +104,7 @@ impl Contents {
             }
         };
         let (encodings, payload): (Vec<Encoding>, Vec<Payload>) = encoded.into_iter().flatten().unzip();
+        io.note_compressed(payload.iter().filter(|it| matches!(it, Payload::Bytes(_))).map(Payload::length).sum());
 
         let (mut list, mut gaps, mut encodings) = (Vec::new(), Gaps::default(), encodings.into_iter());
         for (range, block) in entries {

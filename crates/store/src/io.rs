@@ -60,6 +60,9 @@ pub trait Io {
         wanted
     }
 
+    /// A batch has been compressed, and holds a copy of so many bytes until it ends.
+    fn note_compressed(&self, _bytes: usize) {}
+
     /// The block, if the caller has it in memory.
     fn cached(&self, _fingerprint: &Fingerprint) -> Option<Block> {
         None

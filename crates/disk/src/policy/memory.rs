@@ -1,7 +1,6 @@
 //! Counts the memory that logs take, and shares it out.
 
 use crate::interface::message::MESSAGE_BLOCKS;
-use crate::runtime::signal::Finally;
 use blockpool_block::{BLOCK_BYTES, Block, Store};
 use blockpool_store::Cut;
 use std::cell::Cell;
@@ -72,6 +71,8 @@ pub(crate) struct Memory {
     /// What jobs have been granted.
     job_blocks: Cell<usize>,
     compressed_blocks: Cell<usize>,
+    /// How many of the batches with such room have yet to say what they need of it.
+    compressing: Cell<usize>,
     /// Each rescue that has a grant is one entry.
     rescues: Cell<Size>,
 }
@@ -97,6 +98,7 @@ impl Memory {
             cut_writes,
             job_blocks: Cell::default(),
             compressed_blocks: Cell::default(),
+            compressing: Cell::default(),
             piece_writes: (cut_writes / 4).clamp(1, MESSAGE_BLOCKS),
         }
     }
@@ -137,12 +139,18 @@ impl Memory {
 
     /// Room for a batch's compressed copy, until the result is dropped. A raw batch needs no copy, so one that gets no
     /// room needn't wait for batches that hang.
-    pub fn room_to_compress(&self, blocks: usize) -> Option<impl Sized> {
+    pub fn room_to_compress(&self, blocks: usize) -> Option<RoomToCompress<'_>> {
         let total = self.compressed_blocks.get() + blocks;
         (total <= LEAST_COMPRESSED_BLOCKS.max(COMPRESSED_CUTS * self.cut_writes)).then(|| {
             self.compressed_blocks.set(total);
-            Finally(move || self.compressed_blocks.update(|total| total - blocks))
+            self.compressing.update(|batches| batches + 1);
+            RoomToCompress { memory: self, blocks: Cell::new(blocks), is_shrunk: Cell::default() }
         })
+    }
+
+    /// Whether some of that room will probably be free in a moment.
+    pub fn is_compressing(&self) -> bool {
+        self.compressing.get() > 0
     }
 
     /// A block is read into one buffer, and written from another.
@@ -185,6 +193,29 @@ impl Memory {
 
     pub fn bytes_below_ceiling(&self) -> usize {
         self.ceiling_bytes.saturating_sub(self.store.pinned_bytes() + self.entry_bytes())
+    }
+}
+
+/// It is given back when it is dropped.
+pub(crate) struct RoomToCompress<'a> {
+    memory: &'a Memory,
+    blocks: Cell<usize>,
+    is_shrunk: Cell<bool>,
+}
+
+impl RoomToCompress<'_> {
+    /// The copy's size is known only once it has been made. What it leaves lets other batches be compressed.
+    pub fn shrink_to(&self, bytes: usize) {
+        let spare = self.blocks.get().saturating_sub(bytes.div_ceil(BLOCK_BYTES));
+        self.blocks.update(|blocks| blocks - spare);
+        self.memory.compressed_blocks.update(|total| total - spare);
+        self.memory.compressing.update(|batches| batches - usize::from(!self.is_shrunk.replace(true)));
+    }
+}
+
+impl Drop for RoomToCompress<'_> {
+    fn drop(&mut self) {
+        self.shrink_to(0);
     }
 }
 

@@ -2,6 +2,7 @@
 
 use super::array::Array;
 use super::room;
+use crate::policy::memory::RoomToCompress;
 use crate::state::disk::{Disk, State};
 use crate::state::log::to_store;
 use blockpool_block::{BLOCK_BYTES, Time};
@@ -27,8 +28,8 @@ pub(super) struct Staging<'a> {
     cuts: RefCell<BTreeMap<u64, Option<Staged>>>,
 }
 
-enum Step<Room> {
-    Stage(Reservation, Cut, Time, Room),
+enum Step<'a> {
+    Stage(Reservation, Cut, Time, RoomToCompress<'a>),
     Discard(Staged),
 }
 
@@ -54,8 +55,8 @@ impl<'a> Staging<'a> {
         loop {
             match disk.until(|state| self.next_step(state)).await {
                 Step::Discard(staged) => Box::pin(self.stager.discard(&Array::of(disk), staged)).await,
-                Step::Stage(reservation, cut, since, _room) => {
-                    let array = Array::for_writes_since(disk, since);
+                Step::Stage(reservation, cut, since, room) => {
+                    let array = Array::for_writes_since(disk, since).compressing_in(Some(room));
                     let staged = Box::pin(self.stager.stage(&array, reservation, &cut, disk.config.store.codec)).await;
                     // After a failure the batch writes its own blocks, and reports what it meets.
                     match staged {
@@ -68,7 +69,7 @@ impl<'a> Staging<'a> {
         }
     }
 
-    fn next_step(&self, state: &State) -> Option<Step<impl Sized + use<'a>>> {
+    fn next_step(&self, state: &State) -> Option<Step<'a>> {
         let (disk, cuts) = (self.disk, &mut *self.cuts.borrow_mut());
         let owner = state.serving().filter(|owner| owner.head.epoch == self.epoch)?;
         let logged = owner.marks.as_ref()?.newest().through;

@@ -3,6 +3,7 @@
 use crate::faults::io_error;
 use crate::rig::Rig;
 use blockpool_disk::Command;
+use blockpool_store::Codec;
 use std::time::Duration;
 
 #[test]
@@ -51,4 +52,19 @@ fn a_sweep_that_has_failed_is_not_put_off_again_with_its_trouble_showing() {
     rig.mend_array();
     rig.run(20);
     assert_eq!(rig.status(0, disk).trouble, None);
+}
+
+#[test]
+fn many_large_batches_that_are_awaited_at_once_are_all_compressed() {
+    let mut rig = Rig::new(3, 8 << 30, 100);
+    rig.configs[0].store.codec = Codec::Zstd;
+    rig.restart(0);
+    rig.run(2);
+    let disks = [(); 10].map(|()| rig.create());
+    let guests = disks.map(|disk| rig.attach(0, disk));
+    (0..).zip(guests).for_each(|(number, guest)| _ = rig.write(guest, 4096 * number, 4096));
+    for drain in disks.map(|disk| rig.begin(0, disk, Command::Drain)) {
+        rig.finish(drain).unwrap();
+    }
+    assert!(rig.array.used_bytes() < 8 << 20, "{} bytes", rig.array.used_bytes());
 }

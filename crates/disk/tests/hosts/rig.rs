@@ -53,7 +53,7 @@ pub struct Rig {
     /// What each host has noted on its own disk, in order.
     pub kept_records: Vec<(usize, DiskId, Position)>,
     stores: Vec<Store>,
-    configs: Vec<Config>,
+    pub configs: Vec<Config>,
     run: u32,
     pub op_time: Duration,
     pub array_busy_until: Time,
