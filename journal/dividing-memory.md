@@ -40,6 +40,7 @@ A block that is written again with the same content also counts as read again. T
 
 [After 0.4.0](cost-of-the-fixes-after-0.4.0.md) more crossed the links, and we took that for boots being loaded during the storm. But no round began then. A round whose last flights landed while the host stood aside was not woken, and slept for 30 s.
 The fix for cached reads had only made that common. So hosts began the storm with a part of their boots.
+An idle host also slept when it had all the fingerprints that it was about to ask for. That was found and fixed after the measurements on this page.
 
 | Model, MiB moved | 0.4.0 | With that fix | That fix partly undone | **The pull is woken** |
 |---|--:|--:|--:|--:|

@@ -325,7 +325,9 @@ impl Boots {
             if let Some(oldest) =
                 round.flights.first().filter(|_| place.is_none() || round.flights.len() == MOST_FLIGHTS)
             {
-                return Some(oldest.since + PATIENCE);
+                // A flight that had nothing to send for gets no answer to wake this host.
+                let has_ended = round.flights.iter().any(|it| images.on_their_way(it.page) & it.mask == 0);
+                return Some(if has_ended { now + BETWEEN_TURNS } else { oldest.since + PATIENCE });
             }
             let Some(place) = place else { return self.end_round(now) };
             let Boot { image, pages, .. } = &self.boots[&place.image];

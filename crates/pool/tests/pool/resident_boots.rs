@@ -203,6 +203,18 @@ fn of_boots_that_do_not_fit_the_same_part_stays_spread_over_each() {
 }
 
 #[test]
+fn a_round_that_has_nothing_left_to_ask_for_ends_at_once() {
+    let (mut cluster, _) = with_two_boots(3600);
+    cluster.list(&[0, 2], &[], 5 * SECOND);
+    let is_pulling = |_: &u32| {
+        cluster.bed.run_for(SECOND);
+        cluster.bed.hosts.iter().any(|host| host.pool.stats().is_pulling_boots)
+    };
+    let seconds = (0..1300).filter(is_pulling).count();
+    assert!(seconds < 10, "{seconds}");
+}
+
+#[test]
 fn of_boots_that_do_not_fit_the_blocks_that_several_have_come_first() {
     let (mut cluster, boot) = (Cluster::without_prewarming(16, 3600), boot_from(0));
     // Images 0 and 1 boot the same content, and 2 and 3 each their own.
