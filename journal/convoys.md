@@ -43,7 +43,7 @@ Two mistakes: a walk whose source died waited five seconds if its own host becam
 which doubled the longest stall of `workday`, whose index is partial.
 
 **An older race now shows in a test.** A block that a full host passes on while its double is being demoted loses its primary, and may be read again. The test of two similar images allowed 11 such reads, and branches made it 49.
-That depends on timing alone: over round trips from 60 to 500 µs it was 11 to 19 before, and is 49 or 0 now. With rests between the reads, both builds lose nothing, and the test now demands that. The old load is an expected failure.
+That depends on timing alone: over round trips from 60 to 500 µs it was 11 to 19 before, and is 49 or 0 now. With rests between the reads, both builds lose nothing, and the test now demands that. The old load has passed since [blocks cross a link once](read-ahead-that-is-read.md), and the same with an eighth less memory is an expected failure.
 
 ## Leaders and scouts
 

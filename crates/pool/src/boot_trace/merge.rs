@@ -3,6 +3,8 @@
 //! The boots are played side by side. In each round, every boot goes on until it has read something that no boot had
 //! read before. So one that is behind catches up at once, and they stay aligned however much each adds or leaves out.
 //! A block enters the trace at the moment when enough of them have read it.
+//!
+//! A login reads many blocks again, when a host may have evicted them. The votes for such a block begin anew.
 
 use super::step::{Boot, Step};
 use crate::page::{Mask, runs};
@@ -11,8 +13,9 @@ use blockpool_block::{ImageId, Map};
 /// With this many boots or more, a block needs two votes, so that no single desktop can add any. With fewer, that
 /// would lose too much of what desktops leave out by chance.
 const BOOTS_FOR_QUORUM: usize = 4;
+/// A block that a boot reads again within so many steps is taken to be still on its host.
+const RECENT_STEPS: usize = 256;
 
-/// Each block is in the result at most once.
 pub fn merge(boots: &[Boot]) -> Vec<Step> {
     let mut votes = Votes { boots: boots.len(), pages: Map::default(), tallies: Vec::new(), seen: Vec::new() };
     let mut rests: Vec<_> = boots.iter().map(|boot| boot.steps.iter()).collect();
@@ -40,6 +43,9 @@ struct Votes {
 struct Tally {
     read_by_any: Mask,
     in_trace: Mask,
+    /// The blocks that have lately had their first vote, and how long the trace was at the last of those.
+    recent: Mask,
+    recent_at: usize,
 }
 
 impl Votes {
@@ -51,14 +57,23 @@ impl Votes {
             self.seen.resize(self.seen.len() + self.boots, 0);
             self.tallies.len() - 1
         });
-        let (tally, seen) = (&mut self.tallies[place], &mut self.seen[place * self.boots + boot]);
-        let (vote, is_new) = (mask & !*seen, mask & !tally.read_by_any != 0);
+        let (tally, seen) = (&mut self.tallies[place], &mut self.seen[place * self.boots..][..self.boots]);
+        if trace.len() - tally.recent_at > RECENT_STEPS {
+            tally.recent = 0;
+        }
+        let again = mask & seen[boot] & !tally.recent;
+        seen.iter_mut().chain([&mut tally.read_by_any, &mut tally.in_trace]).for_each(|votes| *votes &= !again);
+
+        let (vote, new) = (mask & !seen[boot], mask & !tally.read_by_any);
+        if new != 0 {
+            (tally.recent, tally.recent_at) = (tally.recent | new, trace.len());
+        }
         let elected = if needs_second { vote & tally.read_by_any } else { vote } & !tally.in_trace;
         trace.extend(runs(elected).map(|run| Step::new(page.addr(run.start), run.end - run.start)));
-        *seen |= mask;
+        seen[boot] |= mask;
         tally.read_by_any |= mask;
         tally.in_trace |= elected;
-        is_new
+        new != 0
     }
 }
 
@@ -89,6 +104,14 @@ mod tests {
     fn boots_that_are_still_going_on_do_not_cut_the_trace_short() {
         let begun = Boot { is_complete: false, ..boot(0..10) };
         assert_eq!(merged(&[boot(0..100), begun.clone(), begun.clone(), begun]), Vec::from_iter(0..100));
+    }
+
+    #[test]
+    fn blocks_that_boots_read_again_much_later_are_in_the_trace_again() {
+        let reads = || (0..1000).chain(990..1000).chain(0..600);
+        for boots in [1, 3, 5] {
+            assert_eq!(merged(&vec![boot(reads()); boots]), Vec::from_iter((0..1000).chain(0..600)));
+        }
     }
 
     proptest! {

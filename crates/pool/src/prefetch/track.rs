@@ -25,8 +25,8 @@ pub struct Track {
     unread: Vec<u8>,
     /// How many more blocks may be fetched here.
     credit: u32,
-    /// The trace goes on after the stretch, and the keeper has not been asked for more.
-    can_refill: bool,
+    /// So many more reads pass before the keeper is asked again. It may not find the last ones, or find them elsewhere.
+    reads_until_ask: usize,
     /// The trace ends with the stretch, for now.
     is_last: bool,
 }
@@ -34,24 +34,12 @@ pub struct Track {
 impl Track {
     /// Where a boot is first found. Only the budget limits its lead.
     pub fn first(stretch: Vec<Step>, cursor: usize, is_last: bool) -> Track {
-        Track {
-            unread: blocks_of(&stretch),
-            stretch,
-            cursor,
-            credit: u32::MAX,
-            can_refill: !is_last,
-            is_last,
-            ..Track::default()
-        }
+        Track { unread: blocks_of(&stretch), stretch, cursor, credit: u32::MAX, is_last, ..Track::default() }
     }
 
     /// Where a reader has jumped to. Most such runs are short, or leave most steps out.
     pub fn detour(stretch: Vec<Step>, cursor: usize, is_last: bool) -> Track {
         Track { fetched_to: cursor, credit: DETOUR_FIRST_BLOCKS, ..Track::first(stretch, cursor, is_last) }
-    }
-
-    pub fn followed(&self) -> u32 {
-        self.followed
     }
 
     pub fn cursor(&self) -> usize {
@@ -78,13 +66,18 @@ impl Track {
         }
         self.hits[self.followed as usize % LANDMARKS] = read;
         self.followed = self.followed.wrapping_add(1);
+        self.reads_until_ask = self.reads_until_ask.saturating_sub(1);
         Some(new_blocks)
     }
 
     /// The reads by which the keeper is to find this place, if the stretch is running out.
     pub fn poll_refill(&mut self) -> Option<[Step; LANDMARKS]> {
         let is_running_out = self.followed >= LANDMARKS as u32 && self.cursor > self.stretch.len() / 2;
-        (is_running_out && std::mem::take(&mut self.can_refill)).then_some(self.hits)
+        if !is_running_out || self.is_last || self.reads_until_ask > 0 {
+            return None;
+        }
+        self.reads_until_ask = NEAR_STEPS;
+        Some(self.hits)
     }
 
     /// Where the cursor is in another stretch.
@@ -101,7 +94,7 @@ impl Track {
     pub fn refill(&mut self, stretch: Vec<Step>, cursor: usize, is_last: bool) {
         (self.cursor, self.fetched_to) = (cursor, self.translate(self.fetched_to, &stretch).unwrap_or(0));
         self.unread = blocks_of(&stretch);
-        (self.stretch, self.can_refill, self.is_last) = (stretch, !is_last, is_last);
+        (self.stretch, self.reads_until_ask, self.is_last) = (stretch, 0, is_last);
     }
 
     /// The steps to fetch now. They come in batches, so that those of one page go in one message.
@@ -131,7 +124,10 @@ impl Track {
 
     fn translate(&self, place: usize, stretch: &[Step]) -> Option<usize> {
         let step = self.stretch.get(place.checked_sub(1)?)?;
-        Some(stretch.iter().position(|other| other.overlaps(*step))? + 1)
+        // A step may be there twice, but hardly with the same ones before it. Those differ if the trace has changed.
+        let latest = &self.stretch[place.saturating_sub(LANDMARKS)..place];
+        let same = stretch.windows(latest.len()).position(|others| others == latest).map(|first| first + latest.len());
+        same.or_else(|| Some(stretch.iter().position(|other| other.overlaps(*step))? + 1))
     }
 
     fn find_near_cursor(&self, read: Step) -> Option<usize> {

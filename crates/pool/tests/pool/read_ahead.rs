@@ -118,3 +118,26 @@ fn a_guest_that_catches_up_with_a_prefetch_gets_its_blocks_once() {
         assert!(waited > 400 && twice.get() < waited / 10, "{is_cold}: {twice:?} of {waited}");
     }
 }
+
+#[test]
+fn what_every_guest_reads_again_after_its_eviction_is_fetched_ahead_again() {
+    let mut cluster = Cluster::with_boots(0, 2000);
+    let order = order(0);
+    let reads = Vec::from_iter(order.iter().chain(order[500..1100].iter().rev().step_by(2)).copied());
+    cluster.booted = image(10);
+    cluster.boot(1, 100, &reads);
+    cluster.bed.run_for(SECOND);
+    let waits = cluster.boot(0, 0, &reads);
+    assert!(waits < 50, "{waits}");
+}
+
+#[test]
+fn pages_that_the_trace_lacks_are_not_fetched_for_a_guest_that_reads_no_more_of_them() {
+    let mut cluster = Cluster::with_boots(1, 100_000);
+    let strays = (1 << 23..).step_by(1024);
+    let reads = Vec::from_iter(order(0).chunks(20).zip(strays).flat_map(|(steps, stray)| [steps, &[stray]].concat()));
+    cluster.bed.blocks_sent = 0;
+    cluster.boot(0, 0, &reads);
+    let (read, moved) = (reads.len() as u64 * STEP_BLOCKS, cluster.bed.blocks_sent);
+    assert!(moved < read * 3 / 2, "{moved} blocks for {read}");
+}

@@ -85,7 +85,7 @@ impl Keeper {
     pub fn handle_ask(&mut self, io: &mut Io, from: Incarnation, ask: &AskTrace) {
         let (now, kept) = (io.now(), self.open(io, &ask.image));
         kept.boots.merge_if_grown(now);
-        if let Some(place) = kept.boots.locate(&ask.landmarks) {
+        if let Some(place) = kept.boots.locate(&ask.landmarks, ask.followed as usize) {
             let length = (FIRST_STRETCH_STEPS + 2 * ask.followed as usize).min(MAX_STRETCH_STEPS);
             let (trace, start) = (kept.boots.trace(), place.saturating_sub(NEAR_STEPS));
             let steps = trace[start..trace.len().min(start + length)].to_vec();
