@@ -10,6 +10,8 @@
 
 A reopen, a fence and `forget` still list by the members alone. They ask the other hosts themselves, and their refusals rest on that.
 
+**Later.** A model that tested the fix found that `status` was OK once such a host was told to stop, since `leaving` hid `lapsed`. Now `lapsed` comes first. `disk show` called the host down, and now asks it too. The test is `lapsed-host-is-told-to-stop`.
+
 **What is left.** A host that the operator can't reach is not asked through another host. `top` lists a lapsed host as missing.
 
 **Cost.** A dead host that drops packets now costs these commands 2 s, until it is forgotten or reported off. A command that asks repeatedly waits for it once in 10 s.

@@ -5,11 +5,11 @@ use crate::hosts::contacts::SURVEY_TIMEOUT;
 use crate::site::figures::{BootRow, Sources, Split};
 use crate::{Operator, no_such_disk};
 use anyhow::Result;
-use blockpool_cluster::etcd::LiveHost;
 use blockpool_figures::{Latencies, Tally, Usage};
 use futures::future::join_all;
 use serde::Serialize;
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 #[derive(Debug, Serialize)]
@@ -56,14 +56,14 @@ impl Operator {
     pub async fn show_disk(&self, name: &str) -> Result<ShownDisk> {
         let (record, members) = tokio::try_join!(self.disk(name), self.contacts.members_now())?;
         let disk = record.id;
-        let ask = async |live: &LiveHost| {
-            (
-                live.name.clone(),
-                self.contacts.ask(live.address, SURVEY_TIMEOUT, async |it| it.figures(disk).await).await,
-            )
+        let ask = async |(host, address): (&String, SocketAddr)| {
+            (host.clone(), self.contacts.ask(address, SURVEY_TIMEOUT, async |it| it.figures(disk).await).await)
         };
-        let (looked, answers) = tokio::join!(self.look_at(vec![record]), join_all(members.values().map(ask)));
+        let of_members = join_all(Vec::from_iter(members.values().map(|live| ask((&live.name, live.address)))));
+        let (looked, mut answers) = tokio::join!(self.look_at(vec![record]), of_members);
         let (mut rows, survey) = looked?;
+        let lapsed = survey.hosts.values().filter(|host| survey.is_running(host.id) && !members.contains_key(&host.id));
+        answers.extend(join_all(Vec::from_iter(lapsed.map(|host| ask((&host.name, host.address))))).await);
         let row = rows.pop().filter(|row| !row.has_ended()).ok_or_else(|| no_such_disk(name))?;
         let figures = || answers.iter().filter_map(|(host, answer)| Some((host, answer.as_ref().ok()?)));
         let is_attached = |host: &String| row.attachments.first().is_some_and(|it| it.host == *host);

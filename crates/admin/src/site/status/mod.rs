@@ -84,8 +84,10 @@ fn host_row(entry: &HostEntry, survey: &Survey) -> HostRow {
         name: entry.name.clone(),
         domain: entry.domain.clone(),
         state: match answer {
-            Some(Ok(status)) if status.leaving => HostState::Leaving,
+            // A daemon that has given up all of its disks ends its membership itself, a moment before its end.
+            Some(Ok(status)) if status.leaving && status.host.disks.is_empty() => HostState::Leaving,
             Some(Ok(_)) if !survey.is_member(entry.id) => HostState::Lapsed,
+            Some(Ok(status)) if status.leaving => HostState::Leaving,
             Some(Ok(_)) => HostState::Up,
             Some(Err(_)) => HostState::Silent,
             None => HostState::Down,
