@@ -14,6 +14,11 @@
 
 A record on the node was rejected, since it goes stale when the VM's configuration moves.
 
+**Later.** A model that tested the fix found two false refusals.
+
+- An owed deactivation renamed the last writer between the look at the head and the resume. An activation now takes that step first. If it takes over 5 s, or another node owes it, the two can still meet, and a second start works. The test is `resume-meets-owed-deactivation`.
+- A VM that moved offline before any deactivation left no memory's name. A node that has no VM with the volume now goes by the other nodes' configurations. It does so at an activation too, or a task there would hide another writer. The test is `hibernated-vm-resumes-after-move`.
+
 **What is left.** A write through Proxmox's own activation passes for the VM's. For a VM that 0.4.0 has hibernated, a reopen is noticed, but a tool may not be. Real Proxmox was not run.
 
 **Cost.** As with `--after`, a tool that has attached the disk counts even if it only read. So does a `disk detach` by hand of a volume that was never deactivated.

@@ -7,7 +7,7 @@ use super::hibernation;
 use super::node::Node;
 use super::volume::{ATTACHMENT_NAME, Kind, Volume};
 use super::watch;
-use crate::manager::ending::{end, resume_retries};
+use crate::manager::ending::{end, resume_retries, settle};
 use crate::manager::ledger::{Held, Step};
 use crate::manager::site::Site;
 use anyhow::{Context, Result, bail, ensure};
@@ -36,6 +36,11 @@ pub async fn activate(site: &Site, node: &Node, volume: &Volume, purpose: Purpos
     }
     resume_retries(site)?;
     let _alone = site.ledger.lock_for_attaching(disk)?;
+    let is_hibernated = !volume.name.is_cloud_init() && node.is_hibernated(volume)?;
+    if is_hibernated {
+        // A deactivation that is owed would rename the last writer between the look at it and the resume.
+        settle(site, |owed| owed == disk).await?;
+    }
     let (earlier, attachments) = (site.ledger.held(disk)?, operator.attachments_of(disk).await?);
     // Proxmox rewrites a cloud-init volume under the running VM, which only reads it.
     let mut multi_conn = volume.name.is_cloud_init();
@@ -45,7 +50,7 @@ pub async fn activate(site: &Site, node: &Node, volume: &Volume, purpose: Purpos
         || own(attachments.incoming).map_or(Ok(false), |token| may_yet_arrive(site, node, volume, token))?;
     // A task is refused too, since its token would hide the other writer from the VM's start.
     let start_mode = async || {
-        if volume.name.is_cloud_init() || !node.is_hibernated(volume)? || !node.running_users_of(volume)?.is_empty() {
+        if !is_hibernated || !node.running_users_of(volume)?.is_empty() {
             return anyhow::Ok(AttachMode::Start);
         }
         Ok(AttachMode::Resume { after: hibernation::resumable_after(volume, &operator.head_of(disk).await?)? })
@@ -149,6 +154,7 @@ async fn try_to_end(site: &Site, node: &Node, volume: &Volume, token: Token) -> 
     let marks = MarkChange { saved: Some(is_hibernated), used: is_hibernated.then_some(true), ..MarkChange::NONE };
     let detach = Step::Part(Parting { last_writer, marks, ..Parting::default() });
     // A VM that is still this node's may have run since it sent its memory, so it hands nothing over (A6).
-    let step = if node.has_as_drive(volume)? { detach } else { Step::Leave };
+    // One that has moved while it was hibernated has no destination that waits.
+    let step = if is_hibernated || node.has_as_drive(volume)? { detach } else { Step::Leave };
     end(site, disk, held, step).await.map(|()| true)
 }

@@ -40,18 +40,21 @@ impl Node {
 
     /// Whether a VM of another node has it as a drive. That one may be running.
     pub fn is_drive_elsewhere(&self, volume: &Volume) -> Result<bool> {
-        let (nodes, own) = (self.0.join(NODES), self.vms()?);
+        Ok(!self.with_drive_elsewhere(volume)?.is_empty())
+    }
+
+    fn with_drive_elsewhere(&self, volume: &Volume) -> Result<Vec<Configuration>> {
+        let (nodes, own, mut found) = (self.0.join(NODES), self.vms()?, Vec::new());
         for node in unless_missing(&nodes, fs::read_dir(&nodes))?.into_iter().flatten() {
             let folder = node?.path().join("qemu-server");
             if folder.try_exists()? {
                 for vm in vms_in(&folder)?.difference(&own) {
-                    if Configuration::read(&folder, *vm)?.without_snapshots().uses(volume) {
-                        return Ok(true);
-                    }
+                    let present = Configuration::read(&folder, *vm)?.without_snapshots();
+                    found.extend(present.uses(volume).then_some(present));
                 }
             }
         }
-        Ok(false)
+        Ok(found)
     }
 
     /// They need not be the VM that the volume is named after.
@@ -73,11 +76,16 @@ impl Node {
         Ok(false)
     }
 
-    /// Whether a VM whose memory is saved has it as a drive.
+    /// Whether a VM whose memory is saved has it as a drive. Other nodes' VMs count only if none here has it, and if none
+    /// of them may be running on it.
     pub fn is_hibernated(&self, volume: &Volume) -> Result<bool> {
+        if !self.has_as_drive(volume)? {
+            let others = self.with_drive_elsewhere(volume)?;
+            return Ok(!others.is_empty() && others.iter().all(Configuration::has_saved_memory));
+        }
         for vm in self.vms()? {
             let present = self.configuration(vm)?.without_snapshots();
-            if present.uses(volume) && present.0.lines().any(|line| line.starts_with("vmstate:")) {
+            if present.uses(volume) && present.has_saved_memory() {
                 return Ok(true);
             }
         }
@@ -162,6 +170,10 @@ impl Configuration {
     fn without_snapshots(mut self) -> Configuration {
         self.0.truncate(self.0.find("\n[").unwrap_or(self.0.len()));
         self
+    }
+
+    fn has_saved_memory(&self) -> bool {
+        self.0.lines().any(|line| line.starts_with("vmstate:"))
     }
 
     pub fn is_migrating(&self) -> bool {
