@@ -10,6 +10,8 @@
 
 An exclusive open of the device would also show a mount that no process sees. But it can't tell one that only reads, which must be allowed.
 
+**Later.** A model that tested the fix found that a loop device on a loop device was missed, since Linux doesn't list it as a holder. It is now found by the name of its device. The test is `import-takes-image-under-two-loops`.
+
 **What is left.** A mount that has been detached lazily, or whose namespace has no process, is not seen. Nor is a file that has been resized since it was mounted by another name.
 
 **Test.** The script of this name, and in CI `discarding/import-takes-image-mounted-by-other-name`.

@@ -47,9 +47,16 @@ pub(super) fn leading_to(real_path: &Path, target: Target) -> Vec<Device> {
     while let Some(device) = unseen.pop() {
         found.extend(fs::read_to_string(device.join("dev")).ok().and_then(|numbers| parse(&numbers)));
         let partitions = entries(&device).filter(|it| it.join("partition").exists());
-        unseen.extend(partitions.chain(entries(&device.join("holders"))));
+        // A loop device is not listed as a holder of the device that it is on.
+        let loops = entries(Path::new("/sys/block")).filter(|it| is_loop_on_device(it, &device));
+        unseen.extend(partitions.chain(entries(&device.join("holders"))).chain(loops));
     }
     found
+}
+
+fn is_loop_on_device(disk: &Path, device: &Path) -> bool {
+    let name = || device.canonicalize().ok()?.file_name()?.to_str().map(|name| format!("/dev/{name}\n"));
+    fs::read_to_string(disk.join("loop/backing_file")).is_ok_and(|named| Some(named) == name())
 }
 
 /// Whether this loop device has the size that a file of so many bytes would give it.
