@@ -228,3 +228,7 @@ Each is for a case that was not checked before.
 | No bound on the busiest host, two tests of a restored etcd gone, no rack reported off on real processes | Still so |
 | No test of a removal that reads the marker again | In part: `a_delete_that_wakes_after_a_recovery_retires_no_manifest` holds a delete before its retirement, not after |
 | The patched guest's 15%, the full array's figure, the pool's bound on guesses, the failure detector's counts | Still so. The pool's bound now also leaves the index's ops out |
+
+## The parts of the wait
+
+A model that tested the latest fixes found that `no_write_is_quicker_…_add_up` could no longer fail on its sum, since ac5801db had put the remainder, `unseen`, into it. The sum is again of parts that the desktop times itself, within 1%. The hosts' parts must also not exceed the wait by 1%, and must cover at least 1 s of it. `unseen` has no bound as a share, since it grows with the load: it was 5% to 17% at a load of 200 on 32 cores.

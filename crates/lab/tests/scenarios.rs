@@ -83,8 +83,13 @@ fn no_write_is_quicker_than_a_delayed_link_and_the_parts_of_the_wait_add_up() {
     // Six alike boots have a quarter of the content of six that share nothing.
     assert!(report.figure("boot_set/image_bytes_per_byte").unwrap() < 0.6);
     let part = |name: &str| report.figure(&format!("wait_split_s/p99/{name}")).unwrap();
-    let sum: f64 = report.findings.figures["wait_split_s"]["p99"].as_object().unwrap().keys().map(|it| part(it)).sum();
-    assert!((sum / report.figure("wait_s/p99").unwrap() - 1.0).abs() < 0.01, "{sum}");
+    let timed = |name| report.figure(&format!("p99_wait_by_request_s/{name}")).unwrap();
+    let (sum, wait) = (timed("opening") + timed("reads") + timed("writes"), report.figure("wait_s/p99").unwrap());
+    assert!((sum / wait - 1.0).abs() < 0.01, "{sum} of {wait}");
+    // This is the remainder. A busy machine makes it larger, and a host that counts a stretch twice makes it negative.
+    assert!(part("unseen") > -0.01 * wait, "{:?}", report.findings);
+    // The link's delay alone holds the writes in their host for about 2 s.
+    assert!(wait - part("opening") - part("unseen") > 1.0, "{:?}", report.findings);
     assert!(part("peers") > 0.01);
 }
 

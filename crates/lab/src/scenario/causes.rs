@@ -54,7 +54,7 @@ impl Reported {
     }
 }
 
-/// Adds `reported` and `wait_split_s` for desktops that have powered on since `began`, if the hosts have figures.
+/// Adds `reported` and the parts of the wait for desktops that have powered on since `began`, if the hosts have figures.
 pub fn add(findings: Findings, lab: &Lab, outcome: &Outcome, began: Instant) -> Findings {
     let mut desktops = Vec::from_iter(outcome.desktops.iter().filter(|desktop| desktop.group == Group::Ordinary));
     desktops.sort_by_key(|desktop| desktop.wait);
@@ -65,9 +65,14 @@ pub fn add(findings: Findings, lab: &Lab, outcome: &Outcome, began: Instant) -> 
         "p99": shown.and_then(|disk| disk.last_boot).map(|boot| split(&[p99], &boot.waited_for_s)),
         "mean": split(&Vec::from_iter(&outcome.desktops), &report.mean()),
     });
+    let by_request = json!({
+        "opening": p99.split.opening.as_secs_f64(),
+        "reads": p99.split.reads.iter().sum::<Duration>().as_secs_f64(),
+        "writes": p99.split.writes.as_secs_f64(),
+    });
     let reported =
         json!({ "boots": report.boots, "p99_wait_s": report.wait_s["p99"], "median_wait_s": report.wait_s["median"] });
-    findings.with("reported", reported).with("wait_split_s", split)
+    findings.with("reported", reported).with("wait_split_s", split).with("p99_wait_by_request_s", by_request)
 }
 
 pub fn seconds_of(cause: Cause, parts: &Parts) -> f64 {
