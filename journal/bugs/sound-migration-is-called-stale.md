@@ -10,6 +10,8 @@
 
 A first try excused every device's unused log. An idle guest's migration was then no longer cancelled, which `libvirt/migration-is-cancelled-after-killed-standby` requires.
 
+**What is left.** A model that tested the fix found that it still happens if the orderly restart comes just before the migration's end. The departed VM's open request then ends under the new log, which so counts. That is the known issue `restart-before-migrations-end-looks-stale`. No fix has been tried.
+
 **Cost.** One truncation for each log.
 
 **Test.** The script of this name, and in CI `a_new_devices_log_is_no_loss_…`.
