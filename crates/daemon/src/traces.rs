@@ -26,6 +26,9 @@ struct Kept {
     trace: u64,
     /// Just after it was left.
     at: SystemTime,
+    /// The last traces that this machine has left on other arrays, as when it is lent to another site.
+    #[serde(default)]
+    elsewhere: Vec<(ClusterId, u64)>,
 }
 
 impl Kept {
@@ -46,7 +49,12 @@ impl Kept {
     /// An array with no trace of this host may be another site's, and one with a later trace has seen its replacement.
     async fn shows_older_copy(&self, notices: &Notices, host: &HostConfig) -> Result<bool> {
         let traces = notices.traces_of(&host.name).await?;
-        Ok(!traces.is_empty() && traces.iter().all(|(trace, at)| *trace != self.trace && *at <= self.at))
+        let is_last = |trace: u64| trace == self.trace || self.elsewhere.iter().any(|(_, last)| *last == trace);
+        Ok(!traces.is_empty() && traces.iter().all(|(trace, at)| !is_last(*trace) && *at <= self.at))
+    }
+
+    fn has_run_in(&self, cluster: ClusterId) -> bool {
+        self.cluster == cluster || self.elsewhere.iter().any(|(other, _)| *other == cluster)
     }
 }
 
@@ -69,13 +77,14 @@ pub struct Tracer {
 impl Tracer {
     /// Within one cluster etcd shows what has gone back. After a recovery only this host can.
     pub async fn check_recovery(&self) -> Result<()> {
-        let kept = Kept::read(&self.host).filter(|kept| self.managed.is_none() && kept.cluster != self.cluster);
+        let kept = Kept::read(&self.host).filter(|kept| self.managed.is_none() && !kept.has_run_in(self.cluster));
         let Some(kept) = kept else { return Ok(()) };
         ensure!(
             !matches!(timeout(JUDGED_WITHIN, kept.shows_older_copy(&self.notices, &self.host)).await, Ok(Ok(true))),
             "etcd was recovered from an older copy of the array than this host has last used; empty etcd again, and \
              either mount the right array and run `blockpool recover`, or if all disks are to go on from this copy, run \
-             `blockpool recover --allow-older`"
+             `blockpool recover --allow-older`; if this machine only comes from another site, delete {}",
+            Kept::path(&self.host).display()
         );
         Ok(())
     }
@@ -98,8 +107,9 @@ impl Tracer {
                 // A new trace would make an older copy pass for the array.
                 ensure!(self.notices.has_trace(last).await?, "the array has gone back");
             }
+            let elsewhere = self.traces_elsewhere().await?;
             let (trace, tracer) = (self.notices.leave_trace(&self.host.name).await?, self.clone());
-            tokio::task::spawn_blocking(move || tracer.keep(trace)).await??;
+            tokio::task::spawn_blocking(move || tracer.keep(trace, elsewhere)).await??;
             *last = Some(trace);
             anyhow::Ok(self.notices.remove_earlier_traces(&self.host.name, trace).await?)
         };
@@ -108,10 +118,24 @@ impl Tracer {
         }
     }
 
-    fn keep(&self, trace: u64) -> Result<()> {
+    /// Leaves out those on this array. They are about to be removed, and then only an older copy has them.
+    async fn traces_elsewhere(&self) -> Result<Vec<(ClusterId, u64)>> {
+        let host = self.host.clone();
+        let Some(mut kept) = tokio::task::spawn_blocking(move || Kept::read(&host)).await? else {
+            return Ok(Vec::new());
+        };
+        if kept.cluster != self.cluster {
+            let here = self.notices.traces_of(&self.host.name).await?;
+            kept.elsewhere.push((kept.cluster, kept.trace));
+            kept.elsewhere.retain(|(cluster, last)| *cluster != self.cluster && here.iter().all(|(it, _)| it != last));
+        }
+        Ok(kept.elsewhere)
+    }
+
+    fn keep(&self, trace: u64, elsewhere: Vec<(ClusterId, u64)>) -> Result<()> {
         match &self.managed {
             Some(managed) => Ok(managed.set_trace(trace)?),
-            None => Kept { cluster: self.cluster, trace, at: SystemTime::now() }.write(&self.host),
+            None => Kept { cluster: self.cluster, trace, at: SystemTime::now(), elsewhere }.write(&self.host),
         }
     }
 }
