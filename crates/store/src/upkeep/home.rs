@@ -348,11 +348,14 @@ fn add_to_runs(runs: &mut Vec<BlockRange>, address: BlockAddr) {
 }
 
 /// Gives each of these runs that has no sample one, in the place of the last sample that its own run can spare.
+/// If none can, the samples lie in other runs, and most of them in long ones.
 fn with_each_run(mut spread: Vec<BlockAddr>, runs: &[BlockRange]) -> Vec<BlockAddr> {
     for run in runs {
         let count_in = |run: &BlockRange| spread.iter().filter(|address| run.contains(address)).count();
         let is_spare = |address: &BlockAddr| runs.iter().any(|run| run.contains(address) && count_in(run) > 1);
-        if let (0, Some(spare)) = (count_in(run), spread.iter().rposition(is_spare)) {
+        let is_in_other = |address: &BlockAddr| !runs.iter().any(|run| run.contains(address));
+        let spare = spread.iter().rposition(is_spare).or_else(|| spread.iter().rposition(is_in_other));
+        if let (0, Some(spare)) = (count_in(run), spare) {
             spread[spare] = run.start;
         }
     }
@@ -375,5 +378,16 @@ fn push_write(ops: &mut Vec<HomeOp>, address: BlockAddr, block: Block) {
             run.push(block);
         }
         _ => ops.push(HomeOp::Write(address, vec![block])),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_runs_get_samples_from_a_long_one_that_is_not_listed() {
+        let samples = with_each_run(Vec::from_iter(1000..1016), &[1..2, 5..7]);
+        assert_eq!(samples, Vec::from_iter((1000..1014).chain([5, 1])));
     }
 }
