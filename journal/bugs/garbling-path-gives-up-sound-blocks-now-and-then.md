@@ -16,7 +16,7 @@ Those runs ended in "nothing to reopen". CI's went ahead, as it would between a 
 | A stall of etcd ends all memberships, which passed for a site of one host. Hosts that are leaving were not asked either | Hosts that have answered the roll call get 12 s to join again, and leaving ones are asked last |
 | A holder dropped its log if one read of its mark was garbled, although its survey had opened that position | The reopen fails as changed |
 
-If the first host finds no damage and the second does, a third decides. So one bad path doesn't stop all reopens of a larger site. Where only one path works, the reopen goes by that, and says so if it has found damage.
+If the first host finds no damage, and the second differs without getting further, a third decides. At first that took damage, but a tester showed that a garbling second host may only see a torn batch: `garbling-second-host-blocks-reopen`. So one bad path doesn't stop all reopens of a larger site. Where only one path works, the reopen goes by that, and says so if it has found damage.
 
 **Cost.** A reopen after a power cut takes three surveys in the place of two. A host of 0.4.0 names no helpers.
 

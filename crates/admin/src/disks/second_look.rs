@@ -56,7 +56,7 @@ impl Operator {
                 Ok(found) if !found.agrees_with(prospect) => {
                     outcome = Some(SecondLook::Differs(host.name.clone()));
                     // What the first has found sound has matched its checksums, so this host may be the one at fault.
-                    if is_damaged(prospect) || !is_damaged(&found) || found.position > prospect.position {
+                    if is_damaged(prospect) || found.position > prospect.position {
                         break;
                     }
                 }
