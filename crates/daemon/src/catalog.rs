@@ -118,7 +118,7 @@ impl Catalog {
             while let Ok(Ok(Some(witness))) = timeout(WITNESS_WITHIN, self.etcd.witness(disk)).await {
                 if witness.head.tenure == Tenure::Deleted {
                     return Err(unknown(name));
-                } else if !witness.may_end {
+                } else if witness.may_end.is_none() {
                     break;
                 }
                 let renewal = Command::Switch { switches: witness.head.switches, seen: witness.head.epoch.number };

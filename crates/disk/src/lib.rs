@@ -45,7 +45,7 @@ pub use interface::cause::Cause;
 pub use interface::client::{Aspect, ConnectionId, Export, HangUp, Reply, Request, RequestId, blocks_of};
 pub use interface::command::{Command, CommandError, Outcome, Prospect, Trouble};
 pub use interface::config::{Config, USUAL_LOG_INTERVAL};
-pub use interface::etcd::{EtcdOp, EtcdReply, Reader, ReaderChange, Readers, Witness};
+pub use interface::etcd::{Ender, EtcdOp, EtcdReply, Reader, ReaderChange, Readers, Witness};
 pub use interface::head::{BadHead, Head, HeadFormat, MAX_REPLICAS, MarkChange, Switches, Tenure, VmMarks};
 pub use interface::message::{self, Message};
 pub use interface::output::{Output, Work};

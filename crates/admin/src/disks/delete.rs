@@ -140,11 +140,8 @@ impl Operator {
                 return Ok(heads.newest().cloned());
             }
             let may = may_discard(Loss::Disk { guard, disk, heads: &heads }).await?;
-            let last_look = Box::pin(async {
-                Box::pin(guard.announce_end(disk, &heads)).await?;
-                guard.ensure_nothing_reads(disk).await
-            });
-            let ended = self.end_disk(may, &heads, None, last_look).await;
+            let ended =
+                self.end_unread_disk(may, &heads, None, guard, Box::pin(guard.ensure_nothing_reads(disk))).await;
             ended.with_context(|| format!("disk {name} is not deleted"))?;
             heads = self.heads_of(disk.id).await?;
         }

@@ -205,9 +205,9 @@ impl<'a> Guard<'a> {
 
     /// Comes before the last look for readers. The rename that follows may hang for any time, so a reader that this look
     /// misses must make it fail.
-    pub async fn announce_end(&self, disk: &DiskRecord, heads: &Heads) -> Result<()> {
+    pub async fn announce_end(&self, disk: DiskId, heads: &Heads, attempt: u32) -> Result<()> {
         let Some(head) = heads.newest().filter(|_| self.force == Force::No) else { return Ok(()) };
-        match self.operator.etcd.announce_end(disk.id, head).await {
+        match self.operator.etcd.announce_end(disk, head, attempt).await {
             // A full etcd must not keep a disk from being deleted.
             Ok(()) | Err(EtcdError::Full) => {}
             Err(error) => bail!(error),

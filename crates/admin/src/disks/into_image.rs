@@ -53,11 +53,7 @@ impl Operator {
         guard: &Guard<'_>,
     ) -> Result<()> {
         let may = may_discard(Loss::CopiedDisk { guard, disk, head }).await?;
-        let last_look = Box::pin(async {
-            Box::pin(guard.announce_end(disk, heads)).await?;
-            guard.ensure_no_client_reads(disk).await
-        });
-        self.end_disk(may, heads, heir, last_look).await
+        self.end_unread_disk(may, heads, heir, guard, Box::pin(guard.ensure_no_client_reads(disk))).await
     }
 
     /// Any later write then needs a new attachment, which the head shows.

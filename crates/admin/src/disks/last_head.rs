@@ -4,10 +4,11 @@
 //! and the rename fails if the disk has been attached since its head was read.
 
 use crate::Operator;
-use crate::disks::discard::MayDiscard;
+use crate::disks::discard::{Guard, MayDiscard};
 use crate::disks::heads::Heads;
 use crate::hosts::contacts::name_of;
 use anyhow::{Context, Result, bail};
+use blockpool_array::Error as ArrayFailure;
 use blockpool_block::{Attachment, DiskId, FolderError, FolderOp, FolderReply, SessionId, VolumeId};
 use blockpool_disk::{Head, Tenure, Witness};
 use blockpool_store::Epoch;
@@ -52,6 +53,30 @@ impl Operator {
         self.fence_home_writer(newest).await?;
         Box::pin(last_look).await?;
         self.replace_head(may.disk(), heads.on_array.as_ref(), last_after(newest, heir)?).await.map(drop)
+    }
+
+    /// The same, but a reader that comes after the look makes it fail (R35).
+    pub(crate) async fn end_unread_disk(
+        &self,
+        may: MayDiscard,
+        heads: &Heads,
+        heir: Option<VolumeId>,
+        guard: &Guard<'_>,
+        look_for_readers: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let (disk, attempt, mut may_rename) = (may.disk(), rand::random(), false);
+        let last_look = Box::pin(async {
+            Box::pin(guard.announce_end(disk, heads, attempt)).await?;
+            look_for_readers.await?;
+            may_rename = true;
+            Ok(())
+        });
+        let Err(error) = Box::pin(self.end_disk(may, heads, heir, last_look)).await else { return Ok(()) };
+        if !may_rename || matches!(error.downcast_ref(), Some(ArrayFailure::ReadOnly(_) | ArrayFailure::Refused(_))) {
+            // If this fails, the next reader clears the mark with a new head.
+            _ = Box::pin(self.etcd.withdraw_end(disk, attempt)).await;
+        }
+        Err(error)
     }
 
     /// Gives a closed disk another closed head, so that no command can end it that has read this one. None if the head

@@ -4,7 +4,7 @@ use super::batches::Change;
 use super::client::{decode, encode, end_of, put, unchanged};
 use super::{Etcd, EtcdError, keys};
 use blockpool_block::{Cell, DiskId};
-use blockpool_disk::{EtcdOp, EtcdReply, Head, Witness};
+use blockpool_disk::{Ender, EtcdOp, EtcdReply, Head, Witness};
 use etcd_client::{KeyValue, TxnOp};
 use std::collections::HashMap;
 use std::iter::repeat;
@@ -72,12 +72,23 @@ impl Etcd {
     }
 
     /// Sets [`Witness::may_end`], unless etcd has a later head. Only for a head that has landed on the array.
-    pub async fn announce_end(&self, disk: DiskId, head: &Head) -> Result<(), EtcdError> {
+    pub async fn announce_end(&self, disk: DiskId, head: &Head, attempt: u32) -> Result<(), EtcdError> {
         let announce = |stored: Option<&Witness>| {
             let entry = Witness::new(head.clone(), None).over(stored).or(stored.cloned())?;
-            (entry.head.epoch == head.epoch && !entry.may_end).then_some(Witness { may_end: true, ..entry })
+            let only = Ender::Only(attempt);
+            let may_end = Some(if entry.may_end.is_none_or(|it| it == only) { only } else { Ender::Several });
+            (entry.head.epoch == head.epoch && entry.may_end != may_end).then_some(Witness { may_end, ..entry })
         };
         self.change_witness(disk, announce).await.map(drop)
+    }
+
+    /// Only for an attempt whose rename can't land any more. The mark stays if another attempt relies on it.
+    pub async fn withdraw_end(&self, disk: DiskId, attempt: u32) -> Result<(), EtcdError> {
+        let withdraw = |stored: Option<&Witness>| {
+            let own = stored.filter(|entry| entry.may_end == Some(Ender::Only(attempt)))?;
+            Some(Witness { may_end: None, ..own.clone() })
+        };
+        self.change_witness(disk, withdraw).await.map(drop)
     }
 
     /// `change` gives the entry that is to replace the stored one, if any.

@@ -14,8 +14,16 @@ pub struct Witness {
     #[serde(default, skip_serializing_if = "Readers::is_default")]
     pub readers: Readers,
     /// A command may be about to rename that head to the disk's last. A new reader changes the head first (R35).
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub may_end: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub may_end: Option<Ender>,
+}
+
+/// Who may be about to end a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ender {
+    /// The attempt with this random number, which may take its word back.
+    Only(u32),
+    Several,
 }
 
 /// The hosts that may believe the array alone that the disk is still closed (S18).
@@ -74,7 +82,7 @@ impl Readers {
 
 impl Witness {
     pub fn new(head: Head, drained: Option<Position>) -> Witness {
-        Witness { head, drained, readers: Readers::default(), may_end: false }
+        Witness { head, drained, readers: Readers::default(), may_end: None }
     }
 
     /// What a command stores in the place of that entry, if anything. It serves nobody, so it leaves the readers for the
@@ -88,7 +96,11 @@ impl Witness {
             false => stored.readers.clone(),
         };
         let is_further = self.head.epoch == stored.head.epoch && self.drained > stored.drained;
-        (is_later || is_further).then(|| Witness { readers, may_end: stored.may_end && !is_later, ..self.clone() })
+        (is_later || is_further).then(|| Witness {
+            readers,
+            may_end: stored.may_end.filter(|_| !is_later),
+            ..self.clone()
+        })
     }
 }
 
