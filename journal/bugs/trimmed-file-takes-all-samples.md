@@ -7,6 +7,7 @@
 **Fix.** Up to eight runs of a round's blocks each get a sample, however short they are. That also covers a long rewrite of the same content. The number of samples and the format stay.
 
 A model that tested this got past it with a file in two pieces among 24 small writes. The long run was not among the eight, so it gave up no sample. Samples outside the eight runs now give way too, and `trimmed-file-in-two-pieces` shows it.
+That happens to give the short write of `trim-erases-witness` a sample, so it has moved from 5 MiB to 6 MiB, where it gets none.
 
 **What is left.** With the temporary file in 128 pieces the samples miss again, so `trim-erases-witness` stays open with that load. An exact witness is the last write of data that no trim has erased since. These ways to one were not built:
 
