@@ -8,10 +8,10 @@ use crate::disks::discard::{Guard, MayDiscard};
 use crate::disks::heads::Heads;
 use crate::hosts::contacts::name_of;
 use anyhow::{Context, Result, bail};
-use blockpool_array::Error as ArrayFailure;
 use blockpool_block::{Attachment, DiskId, FolderError, FolderOp, FolderReply, SessionId, VolumeId};
 use blockpool_disk::{Head, Tenure, Witness};
 use blockpool_store::Epoch;
+use rustix::io::Errno;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -19,6 +19,15 @@ use tokio::time::timeout;
 const FENCE_WITHIN: Duration = Duration::from_secs(10);
 /// About what a write takes on a busy array.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+
+/// After any other failure, such as a lost connection, a rename may still land.
+fn is_turned_down(error: &FolderError) -> bool {
+    match error {
+        FolderError::Full => true,
+        FolderError::Failed(reason) => reason.ends_with(&std::io::Error::from(Errno::ROFS).to_string()),
+        FolderError::Missing => false,
+    }
+}
 
 /// The volume that a release has found to hold the whole disk, if this last head is a release's. That identity is the
 /// head's nonce, so one rename both ends the disk and says which volume stays. A delete's nonce names no volume.
@@ -72,7 +81,7 @@ impl Operator {
             Ok(())
         });
         let Err(error) = Box::pin(self.end_disk(may, heads, heir, last_look)).await else { return Ok(()) };
-        if !may_rename || matches!(error.downcast_ref(), Some(ArrayFailure::ReadOnly(_) | ArrayFailure::Refused(_))) {
+        if !may_rename || error.downcast_ref().is_some_and(is_turned_down) {
             // If this fails, the next reader clears the mark with a new head.
             _ = Box::pin(self.etcd.withdraw_end(disk, attempt)).await;
         }
