@@ -85,6 +85,11 @@ impl Standing {
         self.rank == Rank::Awaited
     }
 
+    /// It must not be queued.
+    pub fn stop_awaiting(&mut self) {
+        self.rank = Rank::Spare;
+    }
+
     pub fn is_popular(&self) -> bool {
         self.uses >= if self.rank == Rank::Main { 1 } else { USES_TO_STAY }
     }

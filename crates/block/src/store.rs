@@ -78,6 +78,14 @@ impl Store {
         }
     }
 
+    /// The guest has passed this block by. If it was awaited, it now makes way for all others.
+    pub fn stop_awaiting(&self, fingerprint: &Fingerprint) {
+        let mut table = self.0.borrow_mut();
+        if let Some(slot) = table.find_key(fingerprint.key()) {
+            table.stop_awaiting(slot);
+        }
+    }
+
     /// Makes a primary a cached copy.
     pub fn demote(&self, key: u64) {
         self.0.borrow_mut().demote(key);

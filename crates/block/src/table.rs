@@ -155,6 +155,14 @@ impl Table {
         }
     }
 
+    pub fn stop_awaiting(&mut self, slot: Slot) {
+        if self.standings[slot as usize].is_awaited() {
+            self.dequeue(slot);
+            self.standings[slot as usize].stop_awaiting();
+            self.enqueue(slot);
+        }
+    }
+
     pub fn lend(&mut self, slot: Slot) -> Block {
         self.entries[slot as usize].is_lent = true;
         self.block(slot).clone()

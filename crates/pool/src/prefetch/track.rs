@@ -18,6 +18,8 @@ pub struct Track {
     cursor: usize,
     /// The steps before this one have been fetched.
     fetched_to: usize,
+    /// The reader has read the steps before this one, or left them out.
+    passed_to: usize,
     /// How many reads were on it, and the latest of them.
     followed: u32,
     hits: [Step; LANDMARKS],
@@ -39,7 +41,12 @@ impl Track {
 
     /// Where a reader has jumped to. Most such runs are short, or leave most steps out.
     pub fn detour(stretch: Vec<Step>, cursor: usize, is_last: bool) -> Track {
-        Track { fetched_to: cursor, credit: DETOUR_FIRST_BLOCKS, ..Track::first(stretch, cursor, is_last) }
+        Track {
+            fetched_to: cursor,
+            passed_to: cursor,
+            credit: DETOUR_FIRST_BLOCKS,
+            ..Track::first(stretch, cursor, is_last)
+        }
     }
 
     pub fn cursor(&self) -> usize {
@@ -92,9 +99,23 @@ impl Track {
 
     /// Goes on in a new stretch.
     pub fn refill(&mut self, stretch: Vec<Step>, cursor: usize, is_last: bool) {
+        let former = self.cursor;
         (self.cursor, self.fetched_to) = (cursor, self.translate(self.fetched_to, &stretch).unwrap_or(0));
-        self.unread = blocks_of(&stretch);
+        // The steps behind the cursor stay as they were, as far as the two stretches agree.
+        let mut unread = blocks_of(&stretch);
+        let behind = self.stretch.iter().zip(&self.unread).take(former).rev();
+        for ((step, blocks), (old, left)) in stretch.iter().zip(&mut unread).take(cursor).rev().zip(behind) {
+            *blocks = if step == old { *left } else { 0 };
+        }
+        (self.unread, self.passed_to) = (unread, cursor.saturating_sub(former.saturating_sub(self.passed_to)));
         (self.stretch, self.reads_until_ask, self.is_last) = (stretch, 0, is_last);
+    }
+
+    /// The steps that the reader has left out since the last call.
+    pub fn poll_left_out(&mut self) -> impl Iterator<Item = Step> {
+        let passed_to = self.passed_to.max(self.cursor.saturating_sub(NEAR_STEPS));
+        let passed = std::mem::replace(&mut self.passed_to, passed_to)..passed_to;
+        passed.filter(|place| self.unread[*place] > 0).map(|place| self.stretch[place])
     }
 
     /// The steps to fetch now. They come in batches, so that those of one page go in one message.

@@ -141,3 +141,13 @@ fn pages_that_the_trace_lacks_are_not_fetched_for_a_guest_that_reads_no_more_of_
     let (read, moved) = (reads.len() as u64 * STEP_BLOCKS, cluster.bed.blocks_sent);
     assert!(moved < read * 3 / 2, "{moved} blocks for {read}");
 }
+
+#[test]
+fn what_a_guest_has_left_out_does_not_push_out_what_it_has_read() {
+    let mut cluster = Cluster::with_boots(1, 4500);
+    let reads = Vec::from_iter(order(0).into_iter().step_by(2));
+    cluster.boot(0, 0, &reads);
+    let is_gone = |addr: &&BlockAddr| cluster.bed.hosts[0].pool.peek(cluster.booted.id, **addr).is_none();
+    let gone = reads.iter().filter(is_gone).count();
+    assert!(gone < reads.len() / 20, "{gone}");
+}
