@@ -57,7 +57,7 @@ pub const NOT_STOPPED: &[&str] = &[
     "proxmox call allocate", "proxmox call clone", "proxmox call template", "proxmox call free", "proxmox call resize",
     "proxmox call snapshot", "proxmox call revert", "proxmox call delete-snapshot", "proxmox deactivate",
     // These are the daemon and its helpers, which `make check` and the scripts of vhost-user stop.
-    "host", "writer", "standby",
+    "host", "writer", "standby", "lock-holder",
 ];
 
 pub struct Case {
