@@ -21,4 +21,4 @@ If the first host finds no damage, and the second differs without getting furthe
 **Cost.** A reopen after a power cut takes three surveys in the place of two. A host of 0.4.0 names no helpers.
 
 **Test.** `lone_bugs/garbling-path-hides-last-batch` for the first row, and `a_survey_names_the_hosts_whose_paths_it_has_used` for the hosts' part of the second. The last two rows were only read.
-`garbling-path-gives-up-sound-blocks` now fails only if damage is offered or a byte is lost. The new script demands its refusal, in a scene without the race.
+`garbling-path-gives-up-sound-blocks` now lets a reopen succeed that offers no damage and loses no byte. Any other error than the refusal still fails it. The new script demands its refusal, in a scene without the race.
