@@ -34,6 +34,9 @@ const LINE_SPAN: Duration = Duration::from_secs(6);
 const YIELDS_BEYOND: f64 = 0.05;
 /// It then gets one part in so many of an equal share, and is light only with that part of a light writer's log.
 const YIELDING_SHARE: usize = 8;
+/// Only a guest yields that has written this much more than an equal share of the time in which it had no write waiting.
+const EAGER_BYTES: f64 = 256.0 * 1024.0;
+const MOST_EXCESS_BYTES: f64 = 4.0 * EAGER_BYTES;
 
 #[derive(Default)]
 pub(crate) struct Admission {
@@ -90,6 +93,9 @@ pub(crate) struct Allowance {
     /// When its guest connected, and what that has written since.
     came: Option<Time>,
     spent_bytes: usize,
+    /// What counts toward `EAGER_BYTES`, and up to when its guest's rests have been taken off that.
+    excess_bytes: f64,
+    rested_until: Time,
 }
 
 impl Allowance {
@@ -108,8 +114,15 @@ impl Allowance {
         self.paused_until
     }
 
+    fn rest(&mut self, until: Time, bytes_per_second: f64) {
+        let unused_bytes = until.since(self.rested_until).as_secs_f64() * bytes_per_second;
+        (self.excess_bytes, self.rested_until) =
+            ((self.excess_bytes - unused_bytes).max(0.0), self.rested_until.max(until));
+    }
+
     pub fn spend(&mut self, now: Time, bytes: usize) {
         self.spent_bytes = self.spent_bytes.saturating_add(bytes);
+        (self.excess_bytes, self.rested_until) = (MOST_EXCESS_BYTES.min(self.excess_bytes + bytes as f64), now);
         if self.seconds_per_byte > 0.0 {
             let pause =
                 Duration::from_secs_f64((self.seconds_per_byte * bytes as f64).min(LONGEST_PAUSE.as_secs_f64()));
@@ -182,6 +195,7 @@ impl Admission {
             return Err(Throttled::BuffersFull);
         }
         self.writers.seen.insert(disk);
+        allowance.rest(waits_since, self.bytes_per_second() / self.writers.count() as f64);
         if fullness <= START {
             return Ok(());
         }
@@ -191,7 +205,7 @@ impl Admission {
             START_FOR_FIRST - (START_FOR_FIRST - START) * later_by.div_duration_f64(LINE_SPAN)
         });
         // Yielding adds no more than a pause or two to any write.
-        let yields = came.is_some() && fullness >= slowed_from + YIELDS_BEYOND;
+        let yields = came.is_some() && allowance.excess_bytes > EAGER_BYTES && fullness >= slowed_from + YIELDS_BEYOND;
         let yields = yields && now.since(waits_since) <= LONGEST_PAUSE;
         let shares = if yields { YIELDING_SHARE } else { 1 };
         // A light writer takes at most half of the room that is left, since its files may hang.

@@ -111,6 +111,19 @@ fn no_start_takes_much_longer_than_the_last_must_and_no_write_waits_long() {
 }
 
 #[test]
+fn a_guest_that_starts_in_a_backlog_and_asks_for_little_does_not_yield() {
+    let mut site = Site::new();
+    site.start_many(0, 44, 500);
+    let light = site.start(0, 100);
+    (light.blocks, light.rest) = (1, Duration::from_millis(100));
+    site.run(1000);
+    site.guests[44].longest_wait = Duration::ZERO;
+    site.start_many(0, 20, 500);
+    let longest_wait = site.guests[44].longest_wait;
+    assert!(site.unfinished() > 10 && longest_wait < Duration::from_millis(50), "{longest_wait:?}");
+}
+
+#[test]
 fn an_endless_writer_keeps_its_share_beside_guests_that_are_starting() {
     let mut site = Site::new();
     site.start(0, ENDLESS);
