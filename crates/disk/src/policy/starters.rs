@@ -15,6 +15,9 @@ const DOUBLES_FOR_GUEST: Duration = Duration::from_secs(5);
 const DOUBLES_FOR_BATCH: Duration = Duration::from_secs(7);
 /// It is at most this many times an equal share, and at least that part of one.
 const MOST_TIMES: f64 = 3.0;
+/// That least rises to an equal share between these ages of its oldest batch, however late its guests came.
+const YIELDS_LESS_FROM: Duration = Duration::from_secs(12);
+const YIELDS_NOTHING_FROM: Duration = Duration::from_secs(20);
 /// A tick moves a host's urgency by this part, since it jumps whenever a guest or a batch ends.
 const SMOOTHING: f64 = 0.2;
 /// A host's own part in the usual urgency that it passes on. The rest is from the hosts before it.
@@ -72,6 +75,7 @@ pub(crate) struct Urgency {
     heard: BTreeMap<Incarnation, (f32, u32)>,
     above_usual: f64,
     part: f64,
+    oldest_batchs_age: Duration,
 }
 
 impl Urgency {
@@ -85,6 +89,7 @@ impl Urgency {
         self.heard.values_mut().for_each(|(_, ticks)| *ticks += 1);
         self.heard.retain(|_, (_, ticks)| *ticks < KEPT_TICKS);
         self.part = claim.as_ref().map_or(0.0, |claim| claim.part.min(1.0));
+        self.oldest_batchs_age = claim.as_ref().map_or(Duration::ZERO, |claim| claim.oldest_batchs_age);
         self.own = claim.map(|claim| {
             let now = claim.first_guests_age.div_duration_f64(DOUBLES_FOR_GUEST)
                 + claim.oldest_batchs_age.div_duration_f64(DOUBLES_FOR_BATCH);
@@ -103,7 +108,9 @@ impl Urgency {
 
     /// How many equal shares this host gets.
     pub fn shares(&self) -> f64 {
-        1.0 + self.part * (self.above_usual.exp2().clamp(1.0 / MOST_TIMES, MOST_TIMES) - 1.0)
+        let left = YIELDS_NOTHING_FROM.saturating_sub(self.oldest_batchs_age);
+        let least = MOST_TIMES.powf(-left.div_duration_f64(YIELDS_NOTHING_FROM - YIELDS_LESS_FROM).min(1.0));
+        1.0 + self.part * (self.above_usual.exp2().clamp(least, MOST_TIMES) - 1.0)
     }
 }
 

@@ -165,3 +165,16 @@ fn the_host_whose_guests_came_earlier_gets_more_of_the_array() {
     let [early, late] = [0, 1].map(|host| site.rig.stats(host).blocks_logged - before[host]);
     assert!(2 * early > 3 * late && late > early / 5, "{early} and {late} blocks");
 }
+
+#[test]
+fn a_host_whose_guests_came_late_is_not_starved_for_as_long_as_the_others_are_starting() {
+    let mut site = Site::new();
+    (0..48).for_each(|guest| _ = site.start(guest % 2, ENDLESS));
+    site.run(20_000);
+    (0..24).for_each(|_| _ = site.start(2, ENDLESS));
+    site.run(25_000);
+    let before = [0, 2].map(|host| site.rig.stats(host).blocks_logged);
+    site.run(30_000);
+    let [early, late] = [0, 1].map(|it| site.rig.stats(2 * it).blocks_logged - before[it]);
+    assert!(3 * late > 2 * early, "{early} and {late} blocks");
+}
