@@ -37,7 +37,8 @@ Each line includes those above it.
    `morning-few-ops` has 16.2 s with repeats and the credit for holes, and 15.5 without. On slightly earlier code it had 18.2, so that may be chance.
 
 **Blocks that a guest leaves out** were at first awaited for a minute, and pushed out copies that were in use. In `updated`, where guests have overwritten 40% of their boot, the median wait rose from 0.94 to 1.06 s.
-They now make way once the guest is 128 steps beyond them. That row has 0.94 s again, and moves 1.6 GiB against 2.1 at 20b9247e. `login` has 105 GiB with this, and a p99 of 25.4 s.
+Their probation now begins once the guest is 128 steps beyond them. That row has 0.96 s, and moves 1.7 GiB against 2.1 at 20b9247e. `head-second` moves 9.6 GiB.
+Making them the first to go gave 0.94 s, and `login` 105 GiB and a p99 of 25.4 s. But `head-second` then took 16,000 read ops and not 8,800, for a reason that we did not find.
 
 **Holes.** In `morning`, guests stray from the trace for single blocks of their profiles, and the trace's hits paid for a whole page each time. With a credit of their own the row moves 40 GiB, against 54 without and 65 at 20b9247e.
 With no such guesses at all it moves 36, but restarts and rollouts have real holes.

@@ -87,7 +87,7 @@ impl Standing {
 
     /// It must not be queued.
     pub fn stop_awaiting(&mut self) {
-        self.rank = Rank::Spare;
+        self.rank = Rank::Probation;
     }
 
     pub fn is_popular(&self) -> bool {

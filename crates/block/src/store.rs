@@ -78,7 +78,7 @@ impl Store {
         }
     }
 
-    /// The guest has passed this block by. If it was awaited, it now makes way for all others.
+    /// The guest has passed this block by. If it was awaited, its probation begins.
     pub fn stop_awaiting(&self, fingerprint: &Fingerprint) {
         let mut table = self.0.borrow_mut();
         if let Some(slot) = table.find_key(fingerprint.key()) {
