@@ -232,3 +232,13 @@ Each is for a case that was not checked before.
 ## The parts of the wait
 
 A model that tested the latest fixes found that `no_write_is_quicker_…_add_up` could no longer fail on its sum, since ac5801db had put the remainder, `unseen`, into it. The sum is again of parts that the desktop times itself, within 1%. The hosts' parts must also not exceed the wait by 1%, and must cover at least 1 s of it. `unseen` has no bound as a share, since it grows with the load: it was 5% to 17% at a load of 200 on 32 cores.
+
+## Beside the work on logins
+
+| Test | Change | A second reader's verdict |
+|---|---|---|
+| `garbling-path-gives-up-sound-blocks` | It had a race in which nobody sees damage, so it lets a reopen succeed that loses nothing. `garbling-path-hides-last-batch` demands the refusal | Weaker, since any error passed. Other errors now fail it again, which nobody else has read |
+| `old-saved-log-overwrites-lun`, `an_old_folder_overwrites_no_lun…` | They delete the hosts' traces first, or `recover` would refuse the old copy | As strict |
+| `few_blocks_are_lost_…` | Its load began to pass, and is now a passing test with the same limits. The expected failure has smaller hosts | As strict |
+| `trim-erases-witness` | Its load is a regression test now. The expected failure has a file in 128 pieces, and a short write that no sample meets | It still shows the bug |
+| `detach-passes-leaving-peer` | It waits for the new words for a host without etcd | None. Its checks are unchanged |
