@@ -128,3 +128,8 @@ In the run above only the machine that was to be destroyed sent copies. On the o
 so we moved that machine's 66 restored ledgers into `ledgers`, and checked those alone. Every other machine checked its own disks, which took five minutes.
 
 We had expected the first desktops' wait to be nearly all the array's, as it is on one machine.
+
+## The same storm with later programs
+
+The question, written before the run: read-ahead, eviction, admission and polling have changed since. What has that done to the table at full size, and is every byte still right?
+Those changes were measured on one machine, which has no links to fill and no room for 120 hosts. So we repeat the run above, with the same plan, faults and numbers of machines.
