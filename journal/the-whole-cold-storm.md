@@ -16,6 +16,8 @@ One machine has neither the memory of 120 hosts of 8 GB, nor links between them.
 2. **The stall cost its 3 s, and the destroyed machine stalled nobody for over 1 s. All 4,000 disks are right on the array.**
 3. Unasked: **two machines that lost half of their cores held their desktops for up to 398 s, and one write for 42 s.** [That is open](#two-starved-machines).
 
+[A later run](#the-same-storm-with-later-programs), with newer programs on slower machines, took 353 s.
+
 ```
 blockpool-lab fleet init plan storm --seed 705 --ledger-port 6900 …
 blockpool-lab fleet play … --generators 2
@@ -133,3 +135,57 @@ We had expected the first desktops' wait to be nearly all the array's, as it is 
 
 The question, written before the run: read-ahead, eviction, admission and polling have changed since. What has that done to the table at full size, and is every byte still right?
 Those changes were measured on one machine, which has no links to fill and no room for 120 hosts. So we repeat the run above, with the same plan, faults and numbers of machines.
+
+**It shows no gain: the slowest 1% waited 353 s for 252, and the median 39 s for 24. But the machines differ, and it is one run each,** so we can't say how much of that is the programs'. A loss is not ruled out.
+No read was wrong, and 3,999 disks are right on the array. [The other one](#the-disk-that-failed-its-check) holds later writes than the copy of its ledger knows.
+
+The run is of 65dd3202, which lacks the changes from c17b2088 on. The array was stopped at 120 s again, and the machine was destroyed at 569 s. [The command's whole output](trials/cold-storm-at-65dd3202.md) has the rest.
+
+| | 20b9247e | 65dd3202 |
+|---|--:|--:|
+| **The machines:** hashing 1 MiB on the median one, µs | 177 | 290 |
+| A round trip between hosts: idle; in the storm, ms | 2.2; 2.1 | 2.5; 3.5 |
+| Cores stolen: from one with hosts; from the array's | 0.16; 0.30 | 0.25; 1.34 |
+| A bare stream to the array's before the storm, MB/s | 607 | 681 |
+| **Waits, s:** the limit | 8.02 | 8.51 |
+| **The slowest 1% of desktops** | **252** | **353** |
+| The same without the most starved machines (two; one) | 246 | 351 |
+| The median desktop | 23.7 | 39.0 |
+| The median of those that powered on from 450 to 690 s | 19.3 | 30.7 |
+| The mean of those of the first 30 s | 238 | 344 |
+| Any desktop's mean: for the array; other hosts; peers; its own host | 15.5; 15.1; 14.4; 4.2 | 31.9; 24.8; 19.7; 5.5 |
+| The longest stall | 42.4 | 6.7 |
+| **Phases, s:** the first desktop is ready | 272 | 351 |
+| Machines have all desktops ready: half; 90%; the last | 936; 947; 1,220 | 940; 952; 1,013 |
+| Machines have all writes logged | 938; 950; 1,223 | 1,153; 1,159; 1,159 |
+| The drain has ended | 1,245 | 1,173 |
+| **Requests, ms:** a typical read; the slowest 1% | 0.10; 23 | 0.15; 40 |
+| A typical write; the slowest 1% | 2.3; 23 | 3.2; 33 |
+| **A machine's 6 cores:** daemons; tunnel and relay; idle | 1.00; 0.74; 3.74 | 1.08; 0.94; 3.31 |
+| The daemons' CPU for a request, µs | 172 | 183 |
+| **The cluster:** sent for the pool, % of what was read | 51 | 51 |
+| The same from 450 to 700 s | 37 | 49 |
+| Read from the array, GB; the array was busy, % | 38.7; 26 | 40.5; 27 |
+| Read ahead from the array in each of the first three minutes, GB | 8.4; 5.1; 1.8 | 8.0; 6.3; 1.4 |
+| The oldest unlogged write, s | 71 | 414 |
+| Homes passed by; peers replaced; memberships lost | 4,855; 559; 22 | 451; 297; 0 |
+| Wrong reads; failed requests | 0; 0 | 0; 0 |
+
+- **The last were the first again.** All of the 40 slowest powered on in the first minute, and nine of them on one starved machine. Guessing still fades in the third minute, as logging fills the array's link.
+  From 120 to 300 s the array gave 9,000 to 10,000 new blocks a second, where it had given 14,000 and then 7,000. Its machine lost at most 0.3 cores in any minute until 420 s, so its starving doesn't explain this part. The hosts' slower processors and round trips may.
+- **The pool moves no less.** Between 450 and 700 s, when both runs had read the images, it moved a third more for each byte read. More desktops were booting at once then, which may be the reason. We have not traced it.
+- **The oldest write is probably the array's machine's doing.** From 420 s it lost up to 4.4 of its 8 cores, and in its worst minute it received 116 MB/s, where the desktops write about 350. The unlogged data grew to 55 GB.
+  Desktops hardly noticed: those that powered on after 575 s waited 30 s in the median, and no attach took over 4.6 s.
+- **The shorter tail of the machines is no proof of a gain.** One machine lost over 3 cores from 300 to 600 s, and its hosts kept their memberships. But its round trip stayed at 75 ms or less in the median, where those of the first run had passed 500.
+
+To tell the programs from the machines, both builds must run in turn on the same machines.
+
+### The disk that failed its check
+
+The 3,934 disks of the surviving machines passed. The check of the destroyed machine's 66 failed: `block 3896761 of desktop-299 is wrong on the array`.
+
+A block's content names the write that made it, so we compared all 66 with the copies of their ledgers, block by block. 65 match. That desktop was writing when its machine was destroyed, and the copy ends with its write 3,134.
+**73 blocks differ, and each holds one of its own writes 3,135 to 3,151.** None holds anything older than the copy requires. So the last notes were lost with the machine, which [the lab's manual](../docs/lab.md) warns of.
+Which of those last writes were acknowledged is unknown, so they are unchecked.
+
+We also took `blockpool report`'s 1,370 boots "still under way" for a collapse at first. That was about the number of power-ons in the last five minutes, and not that of desktops that weren't ready, which was 331 at 390 s.
