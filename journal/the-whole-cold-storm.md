@@ -16,7 +16,7 @@ One machine has neither the memory of 120 hosts of 8 GB, nor links between them.
 2. **The stall cost its 3 s, and the destroyed machine stalled nobody for over 1 s. All 4,000 disks are right on the array.**
 3. Unasked: **two machines that lost half of their cores held their desktops for up to 398 s, and one write for 42 s.** [That is open](#two-starved-machines).
 
-[A later run](#the-same-storm-with-later-programs), with newer programs on slower machines, took 353 s.
+[A later run](#the-same-storm-with-later-programs), with newer programs on slower machines, took 353 s. [On the same machines](#both-builds-on-the-same-machines), the two builds are about level.
 
 ```
 blockpool-lab fleet init plan storm --seed 705 --ledger-port 6900 …
@@ -136,7 +136,8 @@ We had expected the first desktops' wait to be nearly all the array's, as it is 
 The question, written before the run: read-ahead, eviction, admission and polling have changed since. What has that done to the table at full size, and is every byte still right?
 Those changes were measured on one machine, which has no links to fill and no room for 120 hosts. So we repeat the run above, with the same plan, faults and numbers of machines.
 
-**It shows no gain: the slowest 1% waited 353 s for 252, and the median 39 s for 24. But the machines differ, and it is one run each,** so we can't say how much of that is the programs'. A loss is not ruled out.
+**It shows no gain: the slowest 1% waited 353 s for 252, and the median 39 s for 24. But the machines differ, and it is one run each,** so these two can't say how much of that is the programs'.
+[On the same machines](#both-builds-on-the-same-machines), the first desktops were no slower with 65dd3202.
 No read was wrong, and 3,999 disks are right on the array. [The other one](#the-disk-that-failed-its-check) holds later writes than the copy of its ledger knows.
 
 The run is of 65dd3202, which lacks the changes from c17b2088 on. The array was stopped at 120 s again, and the machine was destroyed at 569 s. [The command's whole output](trials/cold-storm-at-65dd3202.md) has the rest.
@@ -178,7 +179,7 @@ The run is of 65dd3202, which lacks the changes from c17b2088 on. The array was 
   Desktops hardly noticed: those that powered on after 575 s waited 30 s in the median, and no attach took over 4.6 s.
 - **The shorter tail of the machines is no proof of a gain.** One machine lost over 3 cores from 300 to 600 s, and its hosts kept their memberships. But its round trip stayed at 75 ms or less in the median, where those of the first run had passed 500.
 
-To tell the programs from the machines, both builds must run in turn on the same machines.
+To tell the programs from the machines, we then [ran both builds in turn](#both-builds-on-the-same-machines).
 
 ### The disk that failed its check
 
@@ -189,3 +190,29 @@ A block's content names the write that made it, so we compared all 66 with the c
 Which of those last writes were acknowledged is unknown, so they are unchecked.
 
 We also took `blockpool report`'s 1,370 boots "still under way" for a collapse at first. That was about the number of power-ons in the last five minutes, and not that of desktops that weren't ready, which was 331 at 390 s.
+
+## Both builds on the same machines
+
+The question, written before the run: is 65dd3202 slower than 20b9247e, or was it the machines? Only both builds in turn, on one cluster of the same shape, can tell.
+
+**It was the machines, as far as two runs of each can tell. The first desktop was ready after 220 and 265 s with 65dd3202, and after 261 and 271 s with 20b9247e.** Nor is a gain shown: the newer build's runs differ by more than the builds do.
+
+We played the storm's start at the same rate (`--desktops 1400 --spread 315s`, seed 705) under the lab of 65dd3202, with no faults, no copies of ledgers and no check of the disks. A bare stream to the array's machine got 572 MB/s.
+
+| In the order of the runs | 20b9247e | 65dd3202 | 20b9247e | 65dd3202 |
+|---|--:|--:|--:|--:|
+| **The first desktop is ready, s** | **261** | **220** | **271** | **265** |
+| The wait of the slowest 1%, s | 245 | 256 | 248 | 273 |
+| **The same without two starved machines,** the same two in all runs | **242** | **207** | **246** | **240** |
+| The median wait, s | 90 | 60 | 98 | 94 |
+| Sent for the pool in the first 300 s, GB | 1,952 | 1,946 | 1,899 | 1,882 |
+| The same, % of what was read | 67 | 66 | 66 | 66 |
+| The oldest unlogged write, s | 36 | 32 | 39 | 36 |
+| Cores stolen until the first was ready: from a machine with hosts, mean | 0.31 | 0.32 | 0.37 | 0.35 |
+| From the worst two | 1.1; 1.1 | 3.2; 2.3 | 3.2; 1.6 | 3.1; 1.8 |
+| From the array's | 0.07 | 0.04 | 0.12 | 0.11 |
+| The record ends, s; desktops not ready by then | 389; 0 | 489; 23 | 356; 87 | 355; 98 |
+
+- **The plain p99 is 4 and 10% higher with 65dd3202.** In both of its runs all 14 of the slowest desktops were on those two machines. They lost more cores than in the run before, but we can't rule out that this build copes worse with starving.
+- **Three runs were cut short** for lack of time. Desktops that weren't ready count with their waits so far, so those plain p99s are lower bounds. No read was wrong, and no request failed.
+- **This doesn't test the rest of the storm,** where the later run had the higher median and moved more for the pool. Nor does it test processors as slow as that run's. The medians here are of the start alone.
